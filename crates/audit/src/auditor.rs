@@ -153,7 +153,7 @@ impl Auditor {
             }
             Evidence::Ran(run) => {
                 if let Some(task) = self.tasks.named(&run.name) {
-                    self.progress.ran(at, node, task, &run);
+                    self.progress.ran(at, node, task, &run, self.tasks.block(task));
                     self.answers.ran(at, node, task, &run);
                 }
             }

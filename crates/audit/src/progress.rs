@@ -2,6 +2,7 @@
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
+use corvid_core::plan::Block;
 use corvid_core::time::{MINUTE, Millis};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -28,6 +29,8 @@ pub struct Journey {
     pub at_lost_home: Option<Cause>,
     /// When any node first accepted a result.
     pub accepted_at: Option<Millis>,
+    /// Its result is sent on request, so it is done once it is accepted.
+    pub stays: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +53,7 @@ pub struct Progress {
 impl Journey {
     /// When planners had its result, as the report counts it.
     pub fn counted_at(&self) -> Option<Millis> {
-        self.finished_at.or(self.final_at)
+        if self.stays { self.accepted_at } else { self.finished_at.or(self.final_at) }
     }
 
     /// The run that first gave an output.
@@ -76,9 +79,13 @@ impl Progress {
         Self { journeys: PerTask::new(tasks), delivered: FxHashMap::default(), busy }
     }
 
-    pub fn ran(&mut self, ended: Millis, node: NodeId, task: Task, run: &Run) {
+    pub fn ran(&mut self, ended: Millis, node: NodeId, task: Task, run: &Run, block: &Block) {
         let (began, gave_output) = (run.began, run.output.is_some());
         self.journeys[task].runs.push(Attempt { node, began, ended, gave_output });
+        self.journeys[task].stays = block.is_on_request();
+        if block.rides() {
+            return;
+        }
         let busy = &mut self.busy[node.index()];
         busy.resize(busy.len().max((ended / PERIOD) as usize + 1), 0);
         for period in began / PERIOD..=ended / PERIOD {

@@ -76,7 +76,10 @@ impl Auditor {
 
     /// Whether the plan's counted home has said that this task's result is accepted and readable.
     pub fn is_final(&self, name: &str) -> bool {
-        self.tasks.named(name).is_some_and(|task| self.progress.journeys[task].final_at.is_some())
+        self.tasks.named(name).is_some_and(|task| {
+            let journey = &self.progress.journeys[task];
+            journey.final_at.is_some() || journey.stays && journey.accepted_at.is_some()
+        })
     }
 
     /// Whether any node has accepted a result of this task.

@@ -105,7 +105,7 @@ impl Auditor {
 
     fn count_runs(&self, report: &mut Report) {
         let (mut spent, mut wasted) = (0, 0);
-        for task in self.tasks.all() {
+        for task in self.tasks.all().filter(|&task| !self.tasks.block(task).rides()) {
             let journey = &self.progress.journeys[task];
             let (time, repeated) = journey.slot_time(self.tasks.block(task).verify);
             spent += time;

@@ -91,6 +91,12 @@ pub enum Event {
         log: Staged,
         blob: Blob,
     },
+    /// Stands for those two if the job has [several outputs](Job::outputs), and has an entry for each.
+    Yielded {
+        job: JobId,
+        outputs: Vec<Yield>,
+        unsure: bool,
+    },
     /// The job was stopped, or never began because it lacked a slot, its program or a sound input.
     Aborted(JobId),
     /// The job ended with no verdict, because it could not be carried out or its output be stored.
@@ -320,7 +326,7 @@ pub enum Effect {
     StopFetch(NodeId, PackId),
     Mail(MailEffect),
     /// Starts a task. It need not wait for the disk, only for its inputs to be readable. Exactly
-    /// one of `Finished`, `Failed`, `Aborted` and `Lost` follows.
+    /// one of `Finished`, `Failed`, `Yielded`, `Aborted` and `Lost` follows.
     Run(Job),
     Stop(JobId),
     /// Makes a job stand still. It keeps its memory, its cores are free, and its time limit waits.
@@ -346,8 +352,10 @@ pub struct Job {
     pub id: JobId,
     pub task: TaskId,
     pub run: RunId,
-    /// The task's name, which is also its output's.
+    /// The task's name, which is also its output's, or what the names of its `outputs` begin with.
     pub name: String,
+    /// If there are any, the program writes a folder, from which these are cut.
+    pub outputs: Box<[JobOutput]>,
     pub kind: String,
     pub args: Vec<String>,
     pub inputs: Vec<(String, Extent)>,
@@ -366,6 +374,24 @@ pub struct Job {
     pub ahead: bool,
     /// It must not start until its step's writes are durable.
     pub after_sync: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct JobOutput {
+    pub name: String,
+    /// The path of a file or subfolder.
+    pub file: String,
+    /// The planner's estimate at full size.
+    pub bytes: u64,
+}
+
+/// What a program gave for one of several outputs.
+#[derive(Clone, Copy, Debug)]
+pub struct Yield {
+    pub bytes: Staged,
+    pub blob: Blob,
+    /// The bytes are a log, which tells why there is no output.
+    pub failed: bool,
 }
 
 /// Something that this node now tells its clients.

@@ -134,6 +134,7 @@ impl Engine {
     fn event(&mut self, event: Event) {
         if let Event::Finished { job, .. }
         | Event::Failed { job, .. }
+        | Event::Yielded { job, .. }
         | Event::Aborted(job)
         | Event::NoRoom(job, _)
         | Event::Lost(job) = event

@@ -1,5 +1,7 @@
 //! Running the node's jobs: inputs from the store to the runner, and outputs back.
 
+mod outputs;
+
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read};
@@ -7,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use corvid_core::ids::JobId;
-use corvid_core::io::{Event, Job};
+use corvid_core::io::{Event, Job, Yield};
 use corvid_runner::{Content, Input, Outcome, Output, Runner};
 use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
 use parking_lot::Mutex;
@@ -127,6 +129,10 @@ impl Jobs {
             match &ended {
                 Ok(Event::Finished { .. }) => counters.jobs_finished.add(1),
                 Ok(Event::Failed { .. }) => counters.jobs_failed.add(1),
+                Ok(Event::Yielded { outputs, .. }) => match outputs.iter().any(|it| it.failed) {
+                    true => counters.jobs_failed.add(1),
+                    false => counters.jobs_finished.add(1),
+                },
                 Ok(_) => counters.jobs_aborted.add(1),
                 Err(error) => {
                     counters.jobs_aborted.add(1);
@@ -217,23 +223,49 @@ async fn run(
                 tracing::debug!(task = job.name, %doubt, "a run is unsure");
             }
             let (stage_in, size) = (store.clone(), output.blob.size);
-            let bytes = match on_disk(size, move || stage(&stage_in, output)).await {
-                Err(JobError::Store(corvid_store::Error::Full(_))) => Err(JobError::NoRoom(size)),
-                staged => staged,
-            }?;
-            handle.output_synced(job, &bytes).await?;
+            let or_no_room = |error| match error {
+                JobError::Store(corvid_store::Error::Full(_)) => JobError::NoRoom(size),
+                error => error,
+            };
+            if !job.outputs.is_empty() {
+                let wanted = job.outputs.clone();
+                let cuts = on_disk(size, move || outputs::stage(&stage_in, output, &wanted)).await;
+                return yielded(handle, job, cuts.map_err(or_no_room)?, unsure).await;
+            }
+            let bytes =
+                on_disk(size, move || stage(&stage_in, output)).await.map_err(or_no_room)?;
+            handle.output_synced(job, [bytes.written()]).await?;
             let blob = bytes.blob;
             Ok(Event::Finished { job: job.id, blob, output: store.hold(bytes), unsure })
         }
         Outcome::Failed(log) => {
             tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");
+            if !job.outputs.is_empty() {
+                return yielded(handle, job, outputs::fail(store, &log, &job.outputs)?, false)
+                    .await;
+            }
             let bytes = store.stage(log.as_bytes(), false)?;
-            handle.output_synced(job, &bytes).await?;
+            handle.output_synced(job, [bytes.written()]).await?;
             Ok(Event::Failed { job: job.id, blob: bytes.blob, log: store.hold(bytes) })
         }
         Outcome::Stopped => Ok(Event::Aborted(job.id)),
         Outcome::Aborted(error) => Err(error.into()),
     }
+}
+
+async fn yielded(
+    handle: &Handle,
+    job: &Job,
+    cuts: Vec<outputs::Cut>,
+    unsure: bool,
+) -> Result<Event, JobError> {
+    let written = Vec::from_iter(cuts.iter().map(|(Ok(bytes) | Err(bytes))| bytes.written()));
+    handle.output_synced(job, written).await?;
+    let hold = |cut: outputs::Cut| {
+        let (failed, Ok(bytes) | Err(bytes)) = (cut.is_err(), cut);
+        Yield { blob: bytes.blob, bytes: handle.store().hold(bytes), failed }
+    };
+    Ok(Event::Yielded { job: job.id, outputs: cuts.into_iter().map(hold).collect(), unsure })
 }
 
 /// Small inputs are read here, up to a total, which saves each a trip to another thread.

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use corvid_core::io::{Event, Job};
-use corvid_store::{Error, Result, StagedBytes, Written};
+use corvid_store::{Error, Result, Written};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -73,12 +73,16 @@ impl Syncing {
 
 impl Handle {
     /// The job's slot takes the next one meanwhile, unless many outputs wait already.
-    pub(crate) async fn output_synced(&self, job: &Job, output: &StagedBytes) -> Result<()> {
+    pub(crate) async fn output_synced(
+        &self,
+        job: &Job,
+        all: impl IntoIterator<Item = Written>,
+    ) -> Result<()> {
         let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
         self.tell(Event::Exited(job.id));
         // A job that was handed over ahead shows that the slots have other work meanwhile.
         let patience = if job.ahead { OUTPUT_PATIENCE } else { Duration::ZERO };
-        self.synced_within([output.written()], patience.div_f64(self.settings().time_scale())).await
+        self.synced_within(all, patience.div_f64(self.settings().time_scale())).await
     }
 
     /// Returns once the bytes are durable. An error also ends this start of the node.

@@ -155,8 +155,10 @@ fn synthetic_args(job: &Job, settings: &Settings) -> Vec<String> {
         job.output_bytes.to_string(),
         settings.data_scale.to_string(),
     ];
+    let outputs =
+        job.outputs.iter().flat_map(|it| [it.name.clone(), it.file.clone(), it.bytes.to_string()]);
     // It is given the folder, since a list of many thousand inputs would not fit a command line.
-    [INPUTS, OUTPUT].into_iter().map(str::to_owned).chain(figures).collect()
+    [INPUTS, OUTPUT].into_iter().map(str::to_owned).chain(figures).chain(outputs).collect()
 }
 
 fn limits(job: &Job, kind: &Kind, settings: &Settings) -> Limits {

@@ -6,7 +6,7 @@
 mod check;
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Component, Path, PathBuf};
 
 use tar::{Archive, Builder, EntryType, Header};
@@ -113,6 +113,47 @@ pub fn extract(archive: impl Read, name: &Path, sink: &mut impl Write) -> Result
         }
     }
     Ok(false)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    File,
+    Folder,
+}
+
+/// Writes what is at `name` in an archive that [`pack`] made: a file's bytes, or a folder's own archive.
+pub fn cut(
+    archive: impl Read + Seek,
+    name: &Path,
+    mut sink: impl Write,
+) -> Result<Option<Part>, Error> {
+    let mut archive = Archive::new(archive);
+    let mut entries = archive.entries_with_seek().map_err(Error::Damaged)?;
+    let mut top = loop {
+        let Some(entry) = entries.next().transpose().map_err(Error::Damaged)? else {
+            return Ok(None);
+        };
+        if entry.path().map_err(Error::Damaged)? == name {
+            break entry;
+        }
+    };
+    if top.header().entry_type() == EntryType::Regular {
+        if io::copy(&mut top, &mut sink).map_err(at(name))? != top.size() {
+            return Err(Error::WrongSize(name.to_owned()));
+        }
+        return sink.flush().map(|()| Some(Part::File)).map_err(at(name));
+    }
+    let mut builder = Builder::new(sink);
+    for entry in entries {
+        let mut entry = entry.map_err(Error::Damaged)?;
+        let path = entry.path().map_err(Error::Damaged)?.into_owned();
+        let Ok(inner) = path.strip_prefix(name) else { break };
+        let mode = entry.header().mode().map_err(Error::Damaged)?;
+        let header = header(entry.header().entry_type(), mode, entry.size());
+        append(&mut builder, header, inner, &mut entry).map_err(at(&path))?;
+    }
+    builder.into_inner().and_then(|mut sink| sink.flush()).map_err(at(name))?;
+    Ok(Some(Part::Folder))
 }
 
 /// Creates `folder`, which must not exist, and fills it from the archive.

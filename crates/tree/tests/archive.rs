@@ -2,7 +2,7 @@ use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 
-use corvid_tree::{Error, pack, unpack};
+use corvid_tree::{Error, Part, pack, unpack};
 use tar::{Builder, EntryType, Header};
 use tempfile::{TempDir, tempdir};
 
@@ -111,4 +111,19 @@ fn an_archive_with_a_damaged_header_is_refused_or_unpacks_inside_its_folder() {
             assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
         }
     }
+}
+
+#[test]
+fn a_part_that_is_cut_out_is_what_it_would_be_alone() {
+    let long = format!("a/b/{}", "x".repeat(120));
+    let folder = folder_of(&["a/b/c", &long, "a/d", "a.txt", "ab/e"]);
+    let cut = |name: &str| {
+        let (archive, mut bytes) = (std::io::Cursor::new(packed(folder.path())), Vec::new());
+        Some((corvid_tree::cut(archive, Path::new(name), &mut bytes).unwrap()?, bytes))
+    };
+    for name in ["a", "a/b", "ab"] {
+        assert_eq!(cut(name), Some((Part::Folder, packed(&folder.path().join(name)))));
+    }
+    assert_eq!(cut(&long), Some((Part::File, long.clone().into_bytes())));
+    assert_eq!((cut("b"), cut("a/d/e")), (None, None));
 }

@@ -12,6 +12,15 @@ use corvid_core::time::Millis;
 /// How many tasks of each block are in question, or can be on time.
 pub(super) type Counts = Vec<u32>;
 
+/// The least time that a task takes of a slot. The first output of a process pays for all.
+pub(super) fn slot_time(block: &Block) -> Millis {
+    if block.rides() { 0 } else { block.runtime }
+}
+
+pub(super) fn homeward_bytes(block: &Block) -> u64 {
+    if block.is_on_request() { 0 } else { block.output_bytes }
+}
+
 /// The most of these tasks that the fleet's slots can run by their deadlines.
 pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, fleet: &Fleet) -> Counts {
     let runs = |block: &Block| if block.verify { 2.0 } else { 1.0 };
@@ -31,7 +40,7 @@ pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, fleet: &Fleet) -> Count
         };
         count.min((demand.hosts().map(on).sum::<f64>() / runs(block)) as u32)
     };
-    let cost = |b: &Block| b.runtime as f64 * runs(b) * f64::from(b.demand(fleet).cores());
+    let cost = |b: &Block| slot_time(b) as f64 * runs(b) * f64::from(b.demand(fleet).cores());
     let mut tasks: Counts = blocks.iter().zip(tasks).map(whole).collect();
     // Blocks that are kept to the same nodes compete for those, and then all blocks for the fleet.
     let mut pools = BTreeMap::<Vec<_>, Vec<usize>>::new();
@@ -74,10 +83,11 @@ pub(super) fn at_home(
     };
     let all = || (0..blocks.len()).collect();
     let carried =
-        fitting(blocks, all(), tasks.clone(), |block| block.output_bytes as f64, bytes_by);
+        fitting(blocks, all(), tasks.clone(), |block| homeward_bytes(block) as f64, bytes_by);
     // Counting each way by itself keeps the sum a bound, whichever tasks take which way.
     let speed = fleet.node(home).speed * f64::from(fleet.node(home).slots);
-    let run = fitting(blocks, all(), tasks.clone(), |b| b.runtime as f64, |by| speed * by as f64);
+    let run =
+        fitting(blocks, all(), tasks.clone(), |b| slot_time(b) as f64, |by| speed * by as f64);
     let mut spare: u32 = run.iter().sum();
     let add = |(carried, &count): (u32, &u32)| {
         let more = spare.min(count - carried);

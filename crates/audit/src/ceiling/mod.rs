@@ -122,7 +122,7 @@ impl Ceiling {
                             submission.at.saturating_add(*deadline.unwrap_or(&block.deadline));
                         let [at, exists] =
                             walk.times(submission.first_task + task, of_raw, |_, t| t);
-                        let at = at.max(heard);
+                        let at = if block.is_on_request() { exists } else { at.max(heard) };
                         let counts =
                             !only_delivered || submission.plan.deliver(task).contains(&home);
                         result.earliest.push(at);
@@ -138,7 +138,8 @@ impl Ceiling {
         waits.sort_unstable();
         let [p50, p95, p99] = [0.50, 0.95, 0.99].map(|share| percentile_s(&waits, share));
         let blocks = scenario.all_tasks().blocks().iter();
-        let work: u128 = blocks.map(|b| u128::from(b.runtime) * b.tasks.len() as u128).sum();
+        let work: u128 =
+            blocks.map(|b| u128::from(capacity::slot_time(b)) * b.tasks.len() as u128).sum();
         let work = work as f64 * scenario.bias.runtime;
         Self {
             on_time: submissions.iter().flat_map(|s| &s.on_time).filter(|&&yes| yes).count() as u64,

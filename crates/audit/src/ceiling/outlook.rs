@@ -83,6 +83,7 @@ impl Outlook {
         for (k, block) in plan.blocks().iter().enumerate() {
             for task in block.tasks.clone() {
                 let [travel, chain] = walk.times(task, travel, run);
+                let travel = if block.is_on_request() { 0 } else { travel };
                 let obstacle = match () {
                     () if travel == NEVER => Obstacle::NoPath,
                     () if chain > block.deadline => Obstacle::Runtime,
@@ -120,8 +121,9 @@ fn overload(plan: &Plan, fleet: &Fleet) -> Option<Overload> {
     let mut due: BTreeMap<Millis, f64> = BTreeMap::new();
     for block in plan.blocks() {
         let runs = block.tasks.len() * if block.verify { 2 } else { 1 };
-        *due.entry(block.deadline).or_default() +=
-            block.runtime as f64 * runs as f64 * f64::from(block.demand(fleet).cores());
+        *due.entry(block.deadline).or_default() += capacity::slot_time(block) as f64
+            * runs as f64
+            * f64::from(block.demand(fleet).cores());
     }
     let power = capacity::power(&fleet.nodes);
     let loads = due.into_iter().scan(0.0, |work, (deadline, more)| {

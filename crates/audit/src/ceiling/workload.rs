@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::Ceiling;
+use super::capacity::{homeward_bytes, slot_time};
 use crate::chronicle::usable_contacts;
 
 /// Inputs that appear within this time of each other are taken to appear at its start.
@@ -144,8 +145,9 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
                 _ => None,
             });
             let (due, bytes) = (submission.at + block.deadline, origin.map_or(0.0, |it| it.1));
+            let (runtime, output_bytes) = (slot_time(block), homeward_bytes(block));
             // Tasks whose inputs are within a factor of two share a class, at the least of them.
-            let key = (k, due, block.runtime, block.output_bytes, (bytes as u64).checked_ilog2());
+            let key = (k, due, runtime, output_bytes, (bytes as u64).checked_ilog2());
             let counts = !ceiling.only_delivered || submission.plan.deliver(task).contains(&home);
             let position = *positions.entry((key, counts)).or_insert(classes.len());
             if position == classes.len() {
@@ -154,8 +156,8 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
                     told: told.clone(),
                     submitted_s: seconds(submission.at),
                     due_s: seconds(due.min(scenario.duration)),
-                    runtime_s: seconds(block.runtime) * scenario.bias.runtime,
-                    output_bytes: scenario.bias.output_bytes(block.output_bytes),
+                    runtime_s: seconds(runtime) * scenario.bias.runtime,
+                    output_bytes: scenario.bias.output_bytes(output_bytes),
                     possible: 0,
                     input_bytes: bytes,
                     arrivals: Vec::new(),

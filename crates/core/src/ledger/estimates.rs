@@ -30,7 +30,8 @@ pub struct Class(u32);
 impl Class {
     pub fn of(block: &Block) -> Self {
         let sizes = [block.runtime, block.output_bytes].map(|estimate| estimate.max(1).ilog2());
-        Self(digest_of(&(&block.kind, &block.kind_version, sizes)) as u32)
+        let class = digest_of(&(&block.kind, &block.kind_version, sizes));
+        Self(block.output().map_or(class, |output| digest_of(&(class, &output.file))) as u32)
     }
 }
 

@@ -107,6 +107,9 @@ impl Node {
             Event::Failed { job, log, blob } => {
                 self.work_mut().job_ended(job, log, blob, End::Failed)
             }
+            Event::Yielded { job, outputs, unsure } => {
+                self.work_mut().job_yielded(job, outputs, unsure)
+            }
             Event::Aborted(job) => self.work_mut().job_aborted(job),
             Event::Lost(job) => self.work_mut().job_lost(job, None),
             Event::NoRoom(job, bytes) => {

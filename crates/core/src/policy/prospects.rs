@@ -26,6 +26,8 @@ pub struct Pending {
     pub output_bytes: u64,
     /// If only some nodes can run them, what those have to give.
     pub hosts: Option<Hosts>,
+    /// Their place among the outputs of a process. Only the first competes for slots.
+    pub output: u8,
     /// The mission time before which no node with slots has the plan.
     pub arrival: Millis,
     /// If they need data from other nodes than their holder, a number that stands for those.

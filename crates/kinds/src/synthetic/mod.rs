@@ -99,7 +99,7 @@ fn hash_inputs(folder: &Path) -> io::Result<Vec<Hash>> {
 fn next<T: FromStr>(args: &mut impl Iterator<Item = OsString>) -> anyhow::Result<T> {
     args.next()
         .and_then(|arg| arg.to_str()?.parse().ok())
-        .context("usage: corvid kind synthetic INPUTS OUTPUT NODE RUN SECONDS BYTES DATA_SCALE")
+        .context("usage: corvid kind synthetic INPUTS OUTPUT NODE RUN SECONDS BYTES DATA_SCALE [NAME FILE BYTES]...")
 }
 
 /// The program, given the words after `corvid kind synthetic`. Returns its exit code.
@@ -119,29 +119,45 @@ fn run(mut args: impl Iterator<Item = OsString>) -> anyhow::Result<()> {
     let folder = env::var_os("CORVID_WORLD").map(PathBuf::from);
     let world = folder.as_deref().map(World::read).transpose().context("reading the world")?;
     let world = world.unwrap_or_default();
-    let size = stored_size(world.bias.output_bytes(estimate), data_scale);
-    let mut run = Run { task, node, run, start_ns, end: None };
+    let run = Run { task, node, run, start_ns, end: None };
+    let mut outputs = Vec::new();
+    while let Ok(task) = next(&mut args) {
+        let path = output.join(next::<PathBuf>(&mut args)?);
+        outputs.push((Run { task, ..run.clone() }, path, next(&mut args)?));
+    }
+    match outputs.is_empty() {
+        true => outputs.push((run.clone(), output, estimate)),
+        false => fs::create_dir(output).context("writing the output")?,
+    }
     let record = |run: &Run| folder.as_deref().map_or(Ok(()), |folder| run.append(folder));
-    record(&run).context("recording the run")?;
+    outputs.iter().try_for_each(|(run, ..)| record(run)).context("recording the run")?;
 
-    let mut answer = answer_seed(&run.task, &hash_inputs(&inputs).context("reading inputs")?);
+    let (inputs, mut ends) = (hash_inputs(&inputs).context("reading inputs")?, Vec::new());
     // No two runs share this, so wrong bytes differ each time.
     let this_run = format!("{} {} {start_ns}", run.task, run.run);
     let [draw] = uniform(&seed("wrong", &this_run));
     let wrong = draw < world.wrong_share(node, start_ns);
-    if wrong {
-        answer.update(this_run.as_bytes());
+    for (run, path, estimate) in outputs {
+        let mut answer = answer_seed(&run.task, &inputs);
+        if wrong {
+            answer.update(this_run.as_bytes());
+        }
+        let size = stored_size(world.bias.output_bytes(estimate), data_scale);
+        let output = File::create(path)
+            .and_then(|file| stream(answer.finalize_xof(), size, file))
+            .context("writing the output")?;
+        ends.push((run, output));
     }
-    let output = File::create(output)
-        .and_then(|file| stream(answer.finalize_xof(), size, file))
-        .context("writing the output")?;
 
     // Reading and writing are part of the runtime.
     let factor = runtime_factor(world.seed, &run.task, world.runtime_noise) * world.bias.runtime;
     let runtime = Duration::try_from_secs_f64(seconds * factor).context("the runtime")?;
     work_for(runtime.saturating_sub(Duration::from_nanos(boot_ns() - start_ns)))?;
-    run.end = Some(End { at_ns: boot_ns(), output, wrong });
-    record(&run).context("recording the run")
+    for (run, output) in ends {
+        let end = Some(End { at_ns: boot_ns(), output, wrong });
+        record(&Run { end, ..run }).context("recording the run")?;
+    }
+    Ok(())
 }
 
 /// Like real work, and unlike a sleep, this makes no progress while the process is suspended: the

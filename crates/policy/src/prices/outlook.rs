@@ -54,8 +54,10 @@ impl Desk<'_> {
         for ((kind, tasks), prospect) in pending.iter().zip(&prospects) {
             let tasks = f64::from(*tasks) * f64::from(prospect.on_time[FUTURES / 2]);
             let stock = stocks.entry(holding(kind)).or_default();
-            stock.work += tasks * work_of(kind);
-            stock.bytes += tasks * kind.lead_bytes as f64;
+            if kind.output == 0 {
+                stock.work += tasks * work_of(kind);
+                stock.bytes += tasks * kind.lead_bytes as f64;
+            }
         }
 
         // A repeat of a standing plan is made ahead, and waits for its time. A plan from afar waits for a pass.

@@ -21,6 +21,7 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         args: Vec::new(),
         inputs: inputs.iter().map(|(name, bytes)| (name.to_string(), extent(bytes))).collect(),
         files: [].into(),
+        outputs: [].into(),
         runtime: 0,
         output_bytes: 100,
         learned: Estimate { runtime: 0, output_bytes: 100 },

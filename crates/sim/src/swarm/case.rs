@@ -1,6 +1,7 @@
 //! One seed's scenario, as the files that a user would write.
 
 mod needs;
+mod outputs;
 mod sleep;
 
 use std::ops::Range;
@@ -50,6 +51,8 @@ pub const FIRST_SLEEPY_SEED: u64 = 2_500_000_000;
 pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
 /// Mailed seeds give plans a `start` only from this one on.
 const FIRST_TIMED_MAILED_SEED: u64 = 3_001_000_000;
+/// These wide seeds also have plans that react, as with tasks of several outputs.
+pub const REACTING_SEEDS: Range<u64> = 2_300_000_000..2_400_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -247,6 +250,9 @@ impl Case {
                     );
                 }
             }
+        }
+        if REACTING_SEEDS.contains(&seed) {
+            outputs::add(dice, &mut work.plans);
         }
         files.extend(work.plans);
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {

@@ -3,7 +3,7 @@
 use corvid_audit::evidence::{Evidence, Run};
 use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, JobId, NodeId};
-use corvid_core::io::{Event, Job};
+use corvid_core::io::{Event, Job, Yield};
 use corvid_core::needs::Share;
 use corvid_core::time::{MINUTE, Millis};
 use corvid_kinds::synthetic::runtime_factor;
@@ -117,40 +117,49 @@ impl World {
         }
         let running = jobs.remove(&job).expect("just found");
         self.hosts[id].disk.checkpoints.remove(&running.job.task);
-        let Job { name, kind, inputs, output_bytes, .. } = &running.job;
-        let output_bytes = self.setting.scenario.bias.output_bytes(*output_bytes);
-
-        let failing = self.setting.options.failing.get(kind);
-        let fails = failing.is_some_and(|&share| self.hosts[id].rng.random_bool(share));
-        let (event, output) = if fails {
-            let blob = blob(Hash(self.hosts[id].rng.random()), LOG_BYTES);
-            (Event::Failed { job, log: self.stage(id), blob }, None)
-        } else if output_bytes > self.free_bytes(id) {
-            (Event::NoRoom(job, output_bytes), None)
-        } else {
-            let (until, share) = self.hosts[id].wrong_results;
-            let node = &self.setting.scenario.fleet.node(id).name;
-            let cuts = self.setting.options.unsure.get(node).copied();
-            let hash = if time < until && self.hosts[id].rng.random_bool(share)
-                || cuts.is_some_and(|share| self.hosts[id].rng.random_bool(share))
-            {
-                Hash(self.hosts[id].rng.random())
-            } else {
-                answer(name, inputs.iter().map(|(_, extent)| extent.blob.hash))
-            };
-            let blob = blob(hash, output_bytes);
-            (
-                Event::Finished { job, output: self.stage(id), blob, unsure: cuts.is_some() },
-                Some(hash),
-            )
-        };
-        self.record_run(id, running, output);
+        let (event, hashes) = self.outcome(id, &running.job);
+        self.record_run(id, running, &hashes);
         if !self.setting.options.thorough || matches!(event, Event::Aborted(_)) {
             return self.handle(id, event);
         }
         self.handle(id, Event::Exited(job));
         let latency = self.sync_time(id);
         self.later(id, latency, Stimulus::OutputSynced(event));
+    }
+
+    /// How the job's program ends, and the hashes of what it made.
+    fn outcome(&mut self, id: NodeId, job: &Job) -> (Event, Vec<Hash>) {
+        let failing = self.setting.options.failing.get(&job.kind);
+        let failed = failing.is_some_and(|&share| self.hosts[id].rng.random_bool(share));
+        let needed = self.setting.scenario.bias.output_bytes(job.output_bytes);
+        if !failed && needed > self.free_bytes(id) {
+            return (Event::NoRoom(job.id, needed), Vec::new());
+        }
+        let (until, share) = self.hosts[id].wrong_results;
+        let node = &self.setting.scenario.fleet.node(id).name;
+        let cuts = self.setting.options.unsure.get(node).copied();
+        let (mut outputs, mut hashes) = (Vec::new(), Vec::new());
+        for (name, bytes) in products(job) {
+            let rng = &mut self.hosts[id].rng;
+            let is_junk = failed
+                || self.time < until && rng.random_bool(share)
+                || cuts.is_some_and(|share| rng.random_bool(share));
+            let hash = match is_junk {
+                true => Hash(rng.random()),
+                false => answer(name, job.inputs.iter().map(|(_, extent)| extent.blob.hash)),
+            };
+            let size =
+                if failed { LOG_BYTES } else { self.setting.scenario.bias.output_bytes(bytes) };
+            hashes.extend((!failed).then_some(hash));
+            outputs.push(Yield { bytes: self.stage(id), blob: blob(hash, size), failed });
+        }
+        let (Yield { bytes, blob, .. }, unsure) = (outputs[0], cuts.is_some());
+        let event = match job.outputs.is_empty() {
+            true if failed => Event::Failed { job: job.id, log: bytes, blob },
+            true => Event::Finished { job: job.id, output: bytes, blob, unsure },
+            false => Event::Yielded { job: job.id, outputs, unsure },
+        };
+        (event, hashes)
     }
 
     pub(super) fn stop_job(&mut self, id: NodeId, job: JobId) {
@@ -176,11 +185,20 @@ impl World {
             let done = whole.saturating_sub(left.unwrap_or(ends.saturating_sub(self.time)));
             self.hosts[id].disk.checkpoints.insert(job.task, done - done % micros(CHECKPOINT_GAP));
         }
-        self.record_run(id, running, None);
+        self.record_run(id, running, &[]);
     }
 
-    fn record_run(&mut self, id: NodeId, running: Running, output: Option<Hash>) {
+    fn record_run(&mut self, id: NodeId, running: Running, hashes: &[Hash]) {
         let Running { job, began, .. } = running;
-        self.observe(id, Evidence::Ran(Run { name: job.name, began, output }));
+        for (place, (name, _)) in products(&job).enumerate() {
+            let output = hashes.get(place).copied();
+            self.observe(id, Evidence::Ran(Run { name: name.into(), began, output }));
+        }
     }
+}
+
+/// The name and planned size of each thing that the job makes.
+fn products(job: &Job) -> impl Iterator<Item = (&str, u64)> {
+    let only = job.outputs.is_empty().then_some((&*job.name, job.output_bytes));
+    only.into_iter().chain(job.outputs.iter().map(|it| (&*it.name, it.bytes)))
 }

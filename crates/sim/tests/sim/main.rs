@@ -18,6 +18,7 @@ mod letters;
 mod many_plans;
 mod needs;
 mod outlook;
+mod outputs;
 mod overdue;
 mod physics;
 mod placing;

@@ -291,7 +291,8 @@ impl<'a> Inspector<'a> {
             unaware: false,
             put_off: None,
             lead_bytes: sizes.of(self, &known.plan, block),
-            output_bytes: expected.output_bytes,
+            output_bytes: if block.is_on_request() { 0 } else { expected.output_bytes },
+            output: block.output().map_or(0, |output| output.own),
             hosts: None,
             arrival: 0,
             sources: None,
@@ -361,9 +362,10 @@ impl<'a> Inspector<'a> {
     }
 }
 
-/// If only some nodes can run the block's tasks, what they can give in this span of mission time.
+/// What the block's hosts can give in this span of mission time, unless the market bounds its tasks by that.
 fn hosts_of(view: &View<'_>, block: &Block, span: Range<Millis>) -> Option<Hosts> {
-    let demand = Some(block.demand(view.fleet)).filter(|demand| demand.is_choosy())?;
+    let demand =
+        Some(block.demand(view.fleet)).filter(|demand| demand.is_choosy() || block.rides())?;
     let (mut slots, mut work) = (0.0, 0.0);
     for host in demand.hosts() {
         let spec = view.fleet.node(host);

@@ -28,6 +28,7 @@ pub struct Agenda {
     pub misfits: BTreeSet<TaskId>,
     pub put_off: BTreeSet<TaskId>,
     pub arrears: super::duties::Arrears,
+    pub ride_ends: super::duties::RideEnds,
 }
 
 /// A task whose token this node holds, and that has yet to be run.
@@ -41,17 +42,24 @@ pub struct Duty {
     pub is_tied: bool,
     /// This node is a relay, and sells it as ready work once its inputs are here.
     pub is_relayed: bool,
+    /// The run of another duty will make it too.
+    pub rides: bool,
     pub state: State,
 }
 
 impl Duty {
     fn is_on_sale(&self) -> bool {
-        self.is_relayed && self.state == State::Misfit
+        self.is_relayed && self.state == State::Misfit && !self.rides
     }
 
     /// The state by which it is listed and counted.
     pub fn filed_as(&self) -> State {
-        if self.is_on_sale() { State::Ready } else { self.state }
+        match self.state {
+            _ if self.is_on_sale() => State::Ready,
+            // It needs no slot of its own, and the steps behind it are as good as queued.
+            State::Ready if self.rides => State::Running,
+            state => state,
+        }
     }
 
     pub fn lane(&self) -> LaneId {
@@ -191,7 +199,7 @@ impl Agenda {
             queue.moved_at = now;
         }
         if let (Some(Duty { state: State::Waiting, .. }), Some(duty)) = (before, duty)
-            && duty.state != State::Waiting
+            && (duty.state != State::Waiting && !duty.rides)
             && let Some(queue) = self.lanes.get_mut(&duty.lane())
         {
             if queue.fed == 0 {
@@ -203,6 +211,9 @@ impl Agenda {
 
     /// Enters a duty in its lane and list, or takes it out again if it is no longer `present`.
     fn file(&mut self, task: TaskId, duty: Duty, present: bool) {
+        if duty.rides {
+            return;
+        }
         let list = |set: &mut BTreeSet<TaskId>| {
             _ = if present { set.insert(task) } else { set.remove(&task) }
         };

@@ -1,12 +1,14 @@
 //! Keeping the agenda in line with the tokens that this node holds and the inputs that it has.
 
 mod arrears;
+mod riders;
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
 pub use self::arrears::Arrears;
+pub use self::riders::RideEnds;
 use super::agenda::{Duty, State};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
@@ -28,6 +30,7 @@ impl WorkMut<'_> {
 
     /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
     pub(super) fn work_off_arrears(&mut self) {
+        self.end_rides();
         while let Some((plan, tasks)) = self.work.agenda.arrears.next(&self.cx.limits) {
             self.review_duties(plan, tasks);
         }
@@ -124,6 +127,7 @@ impl WorkMut<'_> {
                             width,
                             is_tied,
                             is_relayed,
+                            rides: false,
                             state,
                         }),
                     ));
@@ -131,15 +135,21 @@ impl WorkMut<'_> {
             }
         }
         self.work.agenda.arrears = arrears;
+        let has_chains = known.has_chains;
         if updates.iter().any(|(_, duty)| duty.is_some_and(|duty| duty.state == State::Short)) {
             self.cx.signal(Signal::DatasetLacking);
         }
         for (task, duty) in updates {
+            if has_chains {
+                self.work.agenda.chains.mark_stale(task);
+            }
+            if let outputs @ [_, ..] = &self.outputs_with(task)[..] {
+                self.set_duty_among(outputs, task, duty);
+                self.stop_unless_wanted(outputs);
+                continue;
+            }
             if duty.is_none() {
                 self.work.slots.stop(task, &mut self.cx.step.effects);
-            }
-            if known.has_chains {
-                self.work.agenda.chains.mark_stale(task);
             }
             self.work.agenda.set(task, duty, self.cx.mission_time());
         }

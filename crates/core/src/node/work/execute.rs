@@ -4,6 +4,7 @@ mod hosts;
 mod load;
 mod measuring;
 mod occupancy;
+mod outputs;
 mod power;
 mod starting;
 mod stopping;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 
 use self::measuring::Measurements;
 use self::occupancy::Occupancy;
+use self::outputs::Made;
 pub use self::power::Curfew;
 use self::power::Meter;
 use self::starting::Waiting;
@@ -53,6 +55,7 @@ pub struct Slots {
     lost_to_stops: BTreeMap<TaskId, Millis>,
     measurements: Measurements,
     meter: Meter,
+    made: Made,
     started: u64,
     /// No job starts before this, because the last could not read or write.
     resting_until: Millis,
@@ -70,9 +73,11 @@ pub enum End {
     Failed,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Running {
     name: String,
+    /// All that its process makes, if that is more than the one task.
+    outputs: Vec<TaskId>,
     lineage: Lineage,
     label: Label,
     epoch: u32,
@@ -107,7 +112,7 @@ impl Slots {
     }
 
     pub fn runs(&self, task: TaskId) -> bool {
-        self.jobs.values().any(|job| job.lineage.task == task)
+        self.jobs.values().any(|job| job.lineage.task == task || job.outputs.contains(&task))
     }
 
     pub fn listed(&self) -> impl Iterator<Item = TaskId> + Clone {
@@ -253,11 +258,8 @@ impl WorkMut<'_> {
                 provisional: provisional.into(),
                 runtime: None,
             },
-            label: Label {
-                to: self.destinations(task),
-                priority: urgency.priority,
-                due: Some(self.plans[&task.plan].homeward(task.index, cell).due),
-            },
+            label: self.label(task, cell, urgency),
+            outputs: self.outputs_with(task),
             epoch: cell.epoch(),
             packs,
             handed_over: self.cx.now,
@@ -285,12 +287,13 @@ impl WorkMut<'_> {
             Occupant { urgency, width, ran: 0, left, suspendable },
             self.cx.now,
         );
-        self.review_duties(task.plan, task.alone());
-        self.cx.effect(Effect::Run(Job {
+        self.review_process(task);
+        let job = Job {
             id,
             task,
             run,
             name,
+            outputs: [].into(),
             kind: block.kind.clone(),
             args: plan.args(task.index),
             inputs,
@@ -302,8 +305,24 @@ impl WorkMut<'_> {
             share: block.demand(&self.cx.fleet).share_of(self.cx.me),
             ahead,
             after_sync,
-        }));
+        };
+        self.cx.effect(Effect::Run(self.for_all_outputs(job)));
         Some(())
+    }
+
+    fn review_process(&mut self, task: TaskId) {
+        self.review_duties(task.plan, task.alone());
+        for other in self.outputs_with(task).into_iter().filter(|&other| other != task) {
+            self.review_duties(other.plan, other.alone());
+        }
+    }
+
+    fn label(&self, task: TaskId, cell: &TaskCell, urgency: Urgency) -> Label {
+        Label {
+            to: self.destinations(task),
+            priority: urgency.priority,
+            due: Some(self.plans[&task.plan].homeward(task.index, cell).due),
+        }
     }
 
     /// The nodes that a result of this task must reach. Leaving out this node, unless it is a
@@ -329,8 +348,7 @@ impl WorkMut<'_> {
         if !job.stopping && !job.ahead {
             self.rest();
         }
-        let task = job.lineage.task;
-        self.review_duties(task.plan, task.alone());
+        self.review_process(job.lineage.task);
     }
 
     /// Ends a job that left nothing to store, or `bytes` that there is no room for.
@@ -361,7 +379,7 @@ impl WorkMut<'_> {
             return self.job_lost(id, Some(size));
         }
         self.work.slots.vacate(id, self.cx.now);
-        let Some(Running { name, lineage, label, epoch, ran, keeps_checkpoints, .. }) =
+        let Some(Running { name, lineage, mut label, epoch, ran, keeps_checkpoints, .. }) =
             self.work.slots.jobs.remove(&id)
         else {
             return;
@@ -377,6 +395,13 @@ impl WorkMut<'_> {
             let marks = if is_grounded { Marks::GROUNDED } else { Marks::NONE };
             self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
+            if self
+                .plans
+                .get(&task.plan)
+                .is_some_and(|it| it.plan.block(task.index).is_on_request())
+            {
+                label.to.clear();
+            }
             if unsure {
                 self.offer_repeat(task, ran);
             }

@@ -68,6 +68,7 @@ impl Work {
     fn check_lanes(&self, duties: &[(TaskId, Duty)]) -> Outcome {
         let agenda = &self.agenda;
         agrees("its number of duties", agenda.len(), duties.len())?;
+        let duties = &Vec::from_iter(duties.iter().copied().filter(|(_, duty)| !duty.rides));
         let those = |state| -> BTreeSet<_> {
             duties
                 .iter()

@@ -260,7 +260,11 @@ impl WorkMut<'_> {
             return None;
         }
         let work = earmarks.record(duties.iter().map(|&(_, duty)| duty));
+        for (task, duty) in duties.clone() {
+            duties.extend(self.companions(task, duty).into_iter().map(|other| (other, duty)));
+        }
         duties.sort_unstable_by_key(|&(task, _)| task);
+        duties.dedup_by_key(|&mut (task, _)| task);
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
             let (first, duty) = span[0];
             self.work.agenda.note_handoff(duty.lane(), self.cx.mission_time());

@@ -17,8 +17,8 @@ const FOR_RESULTS: f64 = 0.25;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Ceiling {
-    /// The nodes that have so many slots together.
-    Slots(u32),
+    /// The nodes that have so many slots together, for one output of each process.
+    Slots(u32, u8),
     From(NodeId),
     FromTeam(usize),
     To(NodeId),
@@ -54,14 +54,14 @@ impl Ceilings {
                 && meetings.teams.get(home.index()) != Some(&team);
             let uses = [
                 leaves.then_some((Ceiling::FromTeam(team), bytes)),
-                hosts.map(|hosts| (Ceiling::Slots(hosts.slots), work_of(kind))),
+                hosts.map(|hosts| (Ceiling::Slots(hosts.slots, kind.output), work_of(kind))),
                 travels.then_some((Ceiling::To(home), bytes)),
                 (travels && kind.step != NextStep::RunAnywhere)
                     .then_some((Ceiling::From(kind.node), bytes)),
             ];
             for (ceiling, each) in uses.into_iter().flatten() {
                 let allowed = || match ceiling {
-                    Ceiling::Slots(_) => hosts.map_or(0.0, |hosts| hosts.work as f64),
+                    Ceiling::Slots(..) => hosts.map_or(0.0, |hosts| hosts.work as f64),
                     Ceiling::FromTeam(team) => {
                         let left = due.saturating_sub(view.now) as f64;
                         let shifts =
@@ -79,7 +79,7 @@ impl Ceilings {
             }
         }
         let limit =
-            |ceiling| if let Ceiling::Slots(_) = ceiling { Limit::Slots } else { Limit::Links };
+            |ceiling| if let Ceiling::Slots(..) = ceiling { Limit::Slots } else { Limit::Links };
         Self(
             all.into_iter().map(|(it, tiers)| (limit(it), tiers.into_values().collect())).collect(),
         )

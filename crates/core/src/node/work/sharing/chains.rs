@@ -30,7 +30,7 @@ impl WorkMut<'_> {
     fn as_step(&self, task: TaskId) -> Option<Step> {
         let duty = self.work.agenda.get(task)?;
         let known = &self.plans[&task.plan];
-        if !matches!(duty.state, State::Waiting | State::Short) {
+        if !matches!(duty.state, State::Waiting | State::Short) || duty.rides {
             return None;
         }
         let (index, position) = known.step_before(task.index)?;
