@@ -26,6 +26,7 @@ impl Node {
         self.review_names();
         self.work_mut().review_failures();
         self.work_mut().throttle_in_time();
+        self.make_editions_in_time();
         self.start_jobs();
         self.storage_mut().close_packs_in_time();
         self.deliver();

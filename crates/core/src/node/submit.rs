@@ -1,5 +1,7 @@
 //! Taking a plan from a planner.
 
+mod editions;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

@@ -62,6 +62,7 @@ impl Plan {
         }
         self.check_width(self)?;
         self.check_graph()?;
+        self.check_editions(self)?;
         self.check_inputs_outside(self)
     }
 

@@ -149,6 +149,7 @@ impl Draft {
         plan.check_width(&written)?;
         repeated.map_or(Ok(()), |task| plan.check_sole_producer(task, &written))?;
         plan.check_acyclic(&needs.looping(self.block_count()), &written)?;
+        plan.check_editions(&written)?;
         plan.check_inputs_outside(&written)?;
 
         let own = || written.firsts.iter().map(|&task| plan.block(task));

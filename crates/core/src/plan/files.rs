@@ -65,7 +65,7 @@ fn split(input: &str, each: &Each) -> Result<Vec<(String, Option<String>)>, Stri
 }
 
 impl Block {
-    fn file_groups(&self) -> &[[u32; 2]] {
+    pub(super) fn file_groups(&self) -> &[[u32; 2]] {
         let groups = self.keys.iter().find_map(|key| match key {
             BlockKey::Files(groups) => Some(&groups[..]),
             _ => None,

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_PLAN_BYTES, Output, PlanError, Repeat};
+use super::{Edition, Editions, MAX_PLAN_BYTES, Output, PlanError, Repeat};
 use crate::ids::NodeId;
 use crate::packed;
 use crate::time::Millis;
@@ -29,6 +29,7 @@ pub enum PlanKey {
     Start(Millis),
     /// Where the results are gathered, in place of the node where the plan is submitted.
     Home(NodeId),
+    Edition(Edition),
 }
 
 /// A key of one `[[tasks]]` block.
@@ -44,6 +45,7 @@ pub enum BlockKey {
     /// paths differ from task to task as arguments do, so they are stored after those.
     Files(Vec<[u32; 2]>),
     Output(Output),
+    Editions(Editions),
 }
 
 /// Being sorted, these are encoded alike in whatever order they were given.

@@ -6,6 +6,7 @@
 mod bench;
 mod dead_ends;
 mod definitions;
+mod editions;
 mod failures;
 mod fetches;
 mod founders;

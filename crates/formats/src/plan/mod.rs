@@ -1,6 +1,7 @@
 //! Plans, as TOML, JSON or a spreadsheet.
 
 mod ahead;
+mod editions;
 mod outputs;
 mod pieces;
 mod repeat;
@@ -13,12 +14,13 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::plan::{
-    BlockDef, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys, Repeat,
+    BlockDef, BlockKey, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys, Repeat,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use self::editions::EditionKeys;
 use self::outputs::{OutputKeys, Results};
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
 use self::repeat::RepeatKeys;
@@ -71,6 +73,7 @@ struct TaskBlock {
     verify: bool,
     #[serde(default)]
     gather: bool,
+    editions: Option<EditionKeys>,
     cores: Option<Word>,
     memory: Option<String>,
     nodes: Option<Vec<String>>,
@@ -320,6 +323,7 @@ impl TaskBlock {
             priority,
             outputs: self.outputs,
         };
+        let editions = self.editions.map(|keys| keys.read(self.gather, start)).transpose()?;
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
         let parts = if self.each.0.is_empty() {
@@ -342,7 +346,7 @@ impl TaskBlock {
             let each = part.compile()?;
             let filler = Filler::first(&each);
             let kind = filler.text("kind", &self.kind)?;
-            let block = BlockDef {
+            let mut block = BlockDef {
                 kind_version: fleet.kinds.get(&kind).map(|k| k.version.clone()).unwrap_or_default(),
                 kind,
                 runtime: filler.value("runtime", &self.runtime, parse_duration)?,
@@ -350,6 +354,7 @@ impl TaskBlock {
                 each: part.0,
                 ..common
             };
+            block.keys.extend(editions.clone().map(BlockKey::Editions));
             let block =
                 block.with_files_apart(repeat).map_err(|error| Flaw::at("inputs", error))?;
             results.define(block, filler, start, fleet, |block| draft.push(block))?;

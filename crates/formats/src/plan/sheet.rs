@@ -63,6 +63,7 @@ fn task(row: &Row) -> Result<TaskBlock, String> {
         runtime: row.text("runtime")?.into(),
         output_size: Some(row.text("output_size")?.into()),
         outputs: None,
+        editions: None,
         deadline: Some(row.text("deadline")?.into()),
         priority: row.get("priority").map(|text| Word(text.into())),
         near: row.get("near").map(Into::into),

@@ -1,5 +1,6 @@
 //! Lists in names, and inputs that can never exist.
 
+mod editions;
 mod outputs;
 
 use corvid_core::plan::Plan;

@@ -5,6 +5,7 @@
 
 mod catalog;
 mod datasets;
+mod editions;
 mod elsewhere;
 mod expectations;
 mod flags;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 
 pub use self::catalog::{Catalog, Filter};
 pub use self::datasets::{Dataset, Firmness};
+pub use self::editions::EditionReport;
 pub use self::elsewhere::Trail;
 pub use self::expectations::{Expectation, Inquiry, Outlook};
 pub use self::flags::{Side, flagged_names};

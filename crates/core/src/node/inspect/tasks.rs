@@ -101,7 +101,7 @@ impl<'a> Inspector<'a> {
         self.node.cx.ledger.task(task).map(|cell| &**cell)
     }
 
-    pub(super) fn stage(&self, task: TaskId) -> Stage {
+    pub fn stage(&self, task: TaskId) -> Stage {
         let stage = self.chances.stage(self.case(task), self.cell(task));
         stage.among(|| self.has_lost_witnesses(task.plan))
     }

@@ -56,6 +56,9 @@ impl PlansMut<'_> {
         known.home = self.acting_home(id).unwrap_or(known.home);
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
         self.cx.ledger.take_out(ShardKey::Header(id));
+        if let Some(&first) = known.edition_times().first() {
+            self.plans.review_editions_at(first, id);
+        }
         self.plans.directory.insert(id, known);
         self.note_repeat(id);
         self.close_batches(id);

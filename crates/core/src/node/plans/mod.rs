@@ -13,6 +13,7 @@ mod known;
 mod minting;
 mod orders;
 mod producers;
+mod series;
 mod sites;
 mod stalled;
 mod standing;
@@ -36,6 +37,7 @@ pub struct Plans {
     directory: Directory,
     homes: Homes,
     standing: Standing,
+    calendar: series::Calendar,
     /// How many orders this start has numbered.
     orders_given: u32,
 }
@@ -43,7 +45,13 @@ pub struct Plans {
 impl Plans {
     pub fn new(cx: &Context) -> Self {
         let directory = Directory::new(Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone()));
-        Self { directory, homes: Homes::default(), standing: Standing::default(), orders_given: 0 }
+        Self {
+            directory,
+            homes: Homes::default(),
+            standing: Standing::default(),
+            calendar: series::Calendar::new(),
+            orders_given: 0,
+        }
     }
 
     pub fn standing(&self) -> &Standing {

@@ -1,0 +1,217 @@
+//! Editions: what a gather gives from the inputs that have come so far.
+//!
+//! An edition is an ordinary plan, with names of its own and a fixed list of inputs. So no name ever
+//! has two lists, and the gather itself still runs when all has come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::check::Written;
+use super::deriving::{MOST_PLAIN_BYTES, tag};
+use super::{Block, BlockKey, Draft, Plan, PlanDef, PlanError, PlanKey, Series};
+use crate::fleet::Fleet;
+use crate::ids::PlanId;
+use crate::time::{HOUR, Millis};
+
+/// The most times that one block lists.
+pub const MAX_EDITIONS: usize = 24;
+/// A node makes an edition within one step. So the gathers, all that is built on them, and the
+/// inputs of both come to no more than this.
+const MOST_NAMES: u64 = 500_000;
+/// An edition that is made too late for its task's deadline is due this long after it could have run.
+const LATE_SPAN: Millis = HOUR;
+
+/// When a block's gathers have editions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Editions {
+    /// From when the plan begins, rising.
+    pub at: Vec<Millis>,
+    /// None is made with a smaller share of the inputs, or without any.
+    pub least_percent: u8,
+}
+
+/// What makes a plan an edition of another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    pub of: PlanId,
+    /// When its inputs were listed, in mission time.
+    pub as_of: Millis,
+    /// Follows each task's name in the other plan, to give its name in this one.
+    pub tag: String,
+}
+
+/// How an input stands when an edition is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supply {
+    Here,
+    Lacking,
+    /// The gather itself will run without it.
+    Void,
+}
+
+/// The moment for which an edition is made.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Occasion {
+    pub of: PlanId,
+    /// In its [`Series`].
+    pub number: u32,
+    pub as_of: Millis,
+    /// How long before that the plan began.
+    pub age: Millis,
+}
+
+/// What a task of an edition was built on, apart from the edition's own tasks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    pub has: BTreeSet<String>,
+    pub lacks: BTreeSet<String>,
+}
+
+impl Block {
+    pub fn editions(&self) -> Option<&Editions> {
+        self.keys.iter().find_map(|key| match key {
+            BlockKey::Editions(editions) => Some(editions),
+            _ => None,
+        })
+    }
+}
+
+impl PlanDef {
+    pub fn edition(&self) -> Option<&Edition> {
+        self.keys.iter().find_map(|key| match key {
+            PlanKey::Edition(edition) => Some(edition),
+            _ => None,
+        })
+    }
+}
+
+impl Plan {
+    /// An edition of these gathers, and of what is built on them as far as its inputs allow. It leaves
+    /// out the tasks that are not `wanted`, and is `None` if that leaves none.
+    pub fn edition(
+        &self,
+        gathers: impl Iterator<Item = u32>,
+        occasion: Occasion,
+        wanted: impl Fn(u32) -> bool,
+        supply: impl Fn(u32, u32, &str) -> Supply,
+        fleet: &Fleet,
+    ) -> Result<Option<Self>, PlanError> {
+        let gathers = self.with_gathers_below(gathers.filter(|&task| wanted(task)).collect());
+        let mut made = BTreeMap::<u32, Vec<Option<String>>>::new();
+        for task in self.makers_first(self.with_dependents(gathers.iter().copied())?) {
+            if !wanted(task) || self.name(task).len() > MOST_PLAIN_BYTES {
+                continue;
+            }
+            let (mut inputs, mut lacking, mut is_built_on_one) = (Vec::new(), 0, false);
+            for (position, name) in (0..).zip(self.inputs(task)) {
+                let is_made = self.producer(&name).is_some_and(|maker| made.contains_key(&maker));
+                let supply = if is_made { Supply::Here } else { supply(task, position, &name) };
+                is_built_on_one |= is_made;
+                lacking += usize::from(supply == Supply::Lacking);
+                inputs.push((supply == Supply::Here).then_some(name));
+            }
+            let (here, is_asked) = (inputs.iter().flatten().count(), gathers.contains(&task));
+            let least = match self.block(task).editions() {
+                Some(editions) => editions.least_percent.into(),
+                None if is_asked => 0,
+                None => 100,
+            };
+            if (is_asked || is_built_on_one) && here > 0 && here * 100 >= least * (here + lacking) {
+                made.insert(task, inputs);
+            }
+        }
+        if made.is_empty() {
+            return Ok(None);
+        }
+        self.spell_out_edition(&made, occasion, fleet).map(Some)
+    }
+
+    /// These, and the gathers with editions that they read.
+    fn with_gathers_below(&self, mut open: Vec<u32>) -> BTreeSet<u32> {
+        let mut found = BTreeSet::new();
+        while let Some(task) = open.pop() {
+            if found.insert(task) {
+                let makers = self.inputs(task).into_iter().filter_map(|it| self.producer(&it));
+                open.extend(makers.filter(|&maker| self.block(maker).editions().is_some()));
+            }
+        }
+        found
+    }
+
+    fn spell_out_edition(
+        &self,
+        made: &BTreeMap<u32, Vec<Option<String>>>,
+        occasion: Occasion,
+        fleet: &Fleet,
+    ) -> Result<Self, PlanError> {
+        let versions = Vec::from_iter(fleet.kinds.iter().map(|(name, kind)| (name, &kind.version)));
+        let tag = tag(&(occasion, made, versions));
+        let renamed = |name: &String| match self.producer(name) {
+            Some(maker) if made.contains_key(&maker) => format!("{name}{tag}"),
+            _ => name.clone(),
+        };
+        let mut draft = Draft::default();
+        for (&task, inputs) in made {
+            let inputs = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(renamed)));
+            let mut block = self.spell_out(task, &renamed(&self.name(task)), &inputs, fleet);
+            block.keys.retain(|key| !matches!(key, BlockKey::Editions(_)));
+            // The inputs are on the node that makes the edition, wherever the planner expected them.
+            block.near = None;
+            let left = block.deadline.saturating_sub(occasion.age);
+            block.deadline = if left > block.runtime { left } else { block.runtime + LATE_SPAN };
+            draft.push(&block);
+        }
+        let Occasion { of, number, as_of, .. } = occasion;
+        let keys = self.def.home().map(PlanKey::Home).into_iter();
+        let keys = keys.chain([PlanKey::Edition(Edition { of, as_of, tag })]).collect();
+        let name = Series::Editions.name(&self.def.name, number);
+        draft.with_keys(keys).into_compact(name, self.def.witnesses.clone(), fleet)
+    }
+
+    /// That of a task of this edition of `source`.
+    pub fn coverage(&self, task: u32, source: &Self) -> Coverage {
+        let tag = self.def.edition().map_or("", |edition| &edition.tag);
+        let (mut coverage, mut seen, mut open) = (Coverage::default(), BTreeSet::new(), vec![task]);
+        while let Some(task) = open.pop() {
+            let full = self.name(task).strip_suffix(tag).and_then(|name| source.producer(name));
+            let Some(full) = full.filter(|_| seen.insert(task)) else { continue };
+            let read = BTreeSet::from_iter(self.inputs(task));
+            for input in source.inputs(full) {
+                if read.contains(&input) {
+                    coverage.has.insert(input);
+                } else if let Some(maker) = self.producer(&format!("{input}{tag}")) {
+                    open.push(maker);
+                } else {
+                    coverage.lacks.insert(input);
+                }
+            }
+        }
+        coverage
+    }
+
+    /// Refuses a plan whose editions could not be made when their time comes.
+    pub(super) fn check_editions(&self, written: &impl Written) -> Result<(), PlanError> {
+        let blocks = || self.blocks.iter().filter(|block| block.editions().is_some());
+        let Some(first) = blocks().next() else { return Ok(()) };
+        let flaw =
+            |task, key, cause| Err(PlanError::of_key(key, cause).in_block(written.block_of(task)));
+        let names = |task: &u32| 1 + u64::from(self.block(*task).input_count);
+        let tasks = self.with_dependents(blocks().flat_map(|block| block.tasks.clone())).ok();
+        let Some(tasks) = tasks.filter(|it| it.iter().map(names).sum::<u64>() <= MOST_NAMES) else {
+            let cause = format!(
+                "the gathers with editions and what is built on them come to more than {MOST_NAMES} \
+                 tasks and inputs"
+            );
+            return flaw(first.tasks.start, "editions", cause);
+        };
+        match tasks.into_iter().find(|&task| self.name(task).len() > MOST_PLAIN_BYTES) {
+            Some(task) => flaw(
+                task,
+                "name",
+                format!("a name with editions has at most {MOST_PLAIN_BYTES} bytes"),
+            ),
+            None => Ok(()),
+        }
+    }
+}
