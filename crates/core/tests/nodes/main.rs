@@ -15,6 +15,7 @@ mod large;
 mod lateness;
 mod manifests;
 mod names;
+mod on_request;
 mod orders;
 mod packs;
 mod pins;
