@@ -10,7 +10,7 @@ use smallvec::smallvec;
 use super::Node;
 use super::acceptance::Choice;
 use crate::ids::{Hash, NodeId, PlanId};
-use crate::io::{Refusal, Reply};
+use crate::io::{Order, Refusal, Reply};
 use crate::ledger::Header;
 use crate::plan::{Draft, Plan, PlanDef, lies_inside};
 use crate::time::{Millis, SOL};
@@ -40,13 +40,28 @@ impl Submission {
 
 impl Node {
     pub(super) fn submit(&mut self, def: PlanDef) -> Result<Reply, Refusal> {
+        self.submit_checked(self.cx.now, Submission::new(self.compact(def)?, &[]))
+    }
+
+    /// Submits what a corrected file changes in the plan, for a driver that has no other thread.
+    pub fn revise(&mut self, now: Millis, plan: PlanId, file: PlanDef) -> Result<Reply, Refusal> {
+        self.cx.now = self.cx.now.max(now);
+        let file = self.compact(file)?;
+        let kin =
+            self.inspect(self.cx.now).kin(plan, Some(&file)).ok_or(Refusal::UnknownPlan(plan))?;
+        match kin.revise(&file).map_err(|error| Refusal::Invalid(error.cause))?.plan {
+            Some(revision) => self.submit_checked(self.cx.now, Submission::new(revision, &[])),
+            None => Ok(Reply::Done),
+        }
+    }
+
+    fn compact(&self, def: PlanDef) -> Result<Plan, Refusal> {
         let plan = Draft::from_iter(def.blocks).with_keys(def.keys).into_compact(
             def.name,
             def.witnesses,
             &self.cx.fleet,
         );
-        let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        self.submit_checked(self.cx.now, Submission::new(plan, &[]))
+        plan.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     /// The id under which this node knows the plan. The first repeat stands for a standing plan.
@@ -99,6 +114,13 @@ impl Node {
             submitted: plan.def().begins(now),
             homes: smallvec![home],
         };
+        if let Some(revision) = plan.def().revision() {
+            for (old, tasks) in &revision.replaces {
+                let tasks = Vec::from_iter(tasks.iter().map(|&[start, end]| start..end));
+                // It is refused only for tasks that this node does not know, and so cannot stop.
+                _ = self.plans_mut().order(*old, &tasks, &Order::Cancel);
+            }
+        }
         self.plans_mut().launch(id, plan, &bytes, header);
         self.plans_mut().note_submitted(id, home);
         if let Some(repeat) = repeat {
@@ -131,6 +153,7 @@ impl Node {
         warnings.extend(self.storage.releases().warning(plan));
         warnings
             .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        warnings.extend(self.warn_of_replaced(plan));
         let soonest = plan.blocks().iter().map(|block| block.deadline).min();
         if let (Some(start), Some(soonest)) = (plan.def().start(), soonest)
             && start.saturating_add(soonest) < self.cx.mission_time()
@@ -165,15 +188,20 @@ impl Node {
         }
     }
 
-    /// Refuses an input inside the output of another plan's task. It runs on the node's thread, so it
-    /// samples: a block's first and last task stand for the rest, which come from the same templates.
+    fn warn_of_replaced(&self, plan: &Plan) -> Option<String> {
+        let node = self.inspect(self.cx.now);
+        sampled_inputs(plan).find_map(|input| {
+            let latest = node.latest(&input).ok().filter(|latest| *latest != input)?;
+            Some(format!(
+                "the input {input} has been revised as {latest}; to read the latest of every input, \
+                 submit this file again with `--revises`"
+            ))
+        })
+    }
+
+    /// Refuses an input inside the output of another plan's task.
     fn check_inputs_outside(&self, plan: &Plan) -> Result<(), Refusal> {
-        let inputs = plan.blocks().iter().flat_map(|block| {
-            let positions = 0..block.input_count.min(SAMPLED_OF_TASK);
-            let tasks = [block.tasks.start, block.tasks.end - 1];
-            positions.flat_map(move |position| tasks.map(|task| plan.input(task, position)))
-        });
-        for input in inputs.take(SAMPLED_INPUTS) {
+        for input in sampled_inputs(plan) {
             self.check_input_single(plan, &input)?;
             let mut cuts = input.rmatch_indices('/').map(|(at, _)| at);
             let enclosing = cuts.find_map(|at| Some((at, self.plans.producer_of(&input[..at])?)));
@@ -188,6 +216,17 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// For checks on the node's thread. A block's first and last task stand for the rest, which come from
+/// the same templates.
+fn sampled_inputs(plan: &Plan) -> impl Iterator<Item = String> {
+    let inputs = plan.blocks().iter().flat_map(move |block| {
+        let positions = 0..block.input_count.min(SAMPLED_OF_TASK);
+        let tasks = [block.tasks.start, block.tasks.end - 1];
+        positions.flat_map(move |position| tasks.map(|task| plan.input(task, position)))
+    });
+    inputs.take(SAMPLED_INPUTS)
 }
 
 pub(crate) fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {

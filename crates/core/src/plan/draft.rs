@@ -44,6 +44,11 @@ impl Draft {
         self
     }
 
+    /// Covers the blocks and their keys.
+    pub(super) fn digest(&self) -> [Hash; 2] {
+        [Hash::of(&self.encoded), Hash::of(&self.tail.encode())]
+    }
+
     pub fn block_count(&self) -> usize {
         self.ends.len()
     }

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Edition, Editions, MAX_PLAN_BYTES, Output, PlanError, Repeat};
+use super::{Edition, Editions, MAX_PLAN_BYTES, Output, PlanError, Repeat, Revision};
 use crate::ids::NodeId;
 use crate::packed;
 use crate::time::Millis;
@@ -30,6 +30,7 @@ pub enum PlanKey {
     /// Where the results are gathered, in place of the node where the plan is submitted.
     Home(NodeId),
     Edition(Edition),
+    Revision(Revision),
 }
 
 /// A key of one `[[tasks]]` block.

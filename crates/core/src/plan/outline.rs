@@ -61,7 +61,7 @@ impl Outline {
     }
 
     /// False only if no name of either can begin with a name of the other.
-    pub(super) fn meets(&self, other: &Self) -> bool {
+    pub fn meets(&self, other: &Self) -> bool {
         let agree = |a: &[u8], b: &[u8]| a.starts_with(b) || b.starts_with(a);
         self.prefixes().any(|own| other.prefixes().any(|other| agree(own, other)))
     }

@@ -20,6 +20,7 @@ mod orders;
 mod packs;
 mod pins;
 mod puts;
+mod revisions;
 mod room;
 mod seals;
 mod standing;

@@ -32,7 +32,7 @@ impl Plans {
                 next = number + 1;
                 let of = self.get(&id).and_then(|it| match series {
                     Series::Editions => Some(it.plan.def().edition()?.of),
-                    Series::Revisions => None,
+                    Series::Revisions => Some(it.plan.def().revision()?.of),
                 });
                 plans.extend((of == Some(source)).then_some(id));
             }

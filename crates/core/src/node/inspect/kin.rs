@@ -1,0 +1,209 @@
+//! A plan with its revisions, and with the plans that are built on it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rangemap::RangeMap;
+
+use super::{Inspector, PlanState, Stage};
+use crate::fleet::Fleet;
+use crate::ids::{NodeId, PlanId, TaskId};
+use crate::plan::{
+    Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Versions,
+};
+use crate::time::{Millis, SOL};
+
+/// A finished plan is searched for readers unless it was submitted this long before what it would read.
+const EARLIEST_READER: Millis = 7 * SOL;
+
+/// A snapshot, to be asked away from the node's thread.
+pub struct Kin {
+    /// The plan as it was first submitted.
+    pub first: PlanId,
+    /// Oldest first.
+    pub revisions: Vec<PlanId>,
+    next_number: u32,
+    states: Vec<PlanState>,
+    witnesses: Vec<NodeId>,
+    fleet: Arc<Fleet>,
+    now: Millis,
+}
+
+/// The task that now stands for a name in a plan's file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Latest {
+    pub plain: String,
+    pub name: String,
+    pub task: TaskId,
+    pub stage: Stage,
+}
+
+impl Inspector<'_> {
+    /// The dataset that has replaced this one, or else its own name.
+    pub fn latest(&self, name: &str) -> Result<String, Fork> {
+        let plans = &self.node.plans;
+        let plain = match plans.producer_of(name) {
+            Some(task) => plans[&task.plan].plan.plain_name(task.index),
+            None => name.into(),
+        };
+        let revisions = self.revisions_under([format!("{plain}@").as_bytes()]);
+        let versions =
+            Versions::new(revisions.into_iter().map(|id| (id, &**plans[&id].plan)).collect());
+        Ok(versions.latest(&plain)?.map_or(name.into(), |version| version.name))
+    }
+
+    /// `plan` may be a revision. With a corrected `file`, it has all that is needed to revise the plan.
+    pub fn kin(&self, plan: PlanId, file: Option<&Plan>) -> Option<Kin> {
+        let plans = &self.node.plans;
+        let first = self.plan(plan)?.def().revision().map_or(plan, |revision| revision.of);
+        let (revisions, next_number) = plans.series(first, Series::Revisions);
+        let witnesses = self.witnesses_of_redo(self.plan(first)?);
+        let mut open = [&revisions[..], &[first]].concat();
+        let mut others = Vec::new();
+        if let Some(file) = file {
+            open.extend(self.revisions_under(file.inputs_outline().prefixes()));
+            open.extend(plans.makers_under(file.outputs_outline().prefixes()));
+            others = self.possible_readers(first);
+        }
+        let mut found = BTreeSet::new();
+        while let Some(id) = open.pop() {
+            let plan = self.plan(id).filter(|it| id == first || it.def().edition().is_none());
+            let Some(plan) = plan.filter(|_| found.insert(id)) else { continue };
+            open.extend(self.revisions_under(plan.outputs_outline().prefixes()));
+            if file.is_some() {
+                open.extend(self.revisions_under(plan.inputs_outline().prefixes()));
+            }
+            let readers = others.extract_if(.., |(_, inputs)| inputs.meets(plan.outputs_outline()));
+            open.extend(readers.map(|(id, _)| id));
+        }
+        let defined = |id| {
+            let mut state = self.plan_state(id)?;
+            state.definition = self.plan(id).cloned();
+            Some(state)
+        };
+        Some(Kin {
+            first,
+            revisions,
+            next_number,
+            states: found.into_iter().filter_map(defined).collect(),
+            witnesses,
+            fleet: self.node.cx.fleet.clone(),
+            now: self.mission_time(),
+        })
+    }
+
+    fn revisions_under<'p>(&self, prefixes: impl IntoIterator<Item = &'p [u8]>) -> Vec<PlanId> {
+        let plans = &self.node.plans;
+        // The name rules out most plans without waking them.
+        let is_revision = |id: &PlanId| {
+            let known = plans.get(id).filter(|known| known.header.name.contains('@'));
+            known.is_some_and(|known| known.plan.def().revision().is_some())
+        };
+        plans.makers_under(prefixes).into_iter().filter(is_revision).collect()
+    }
+
+    /// Each with the outline of its inputs.
+    fn possible_readers(&self, of: PlanId) -> Vec<(PlanId, &Outline)> {
+        let plans = &self.node.plans;
+        let since =
+            plans[&of].header.submitted.min(self.mission_time()).saturating_sub(EARLIEST_READER);
+        let recent = self.headers().into_iter().filter(|(_, header)| header.submitted >= since);
+        let ids = BTreeSet::from_iter(recent.map(|(id, _)| id).chain(plans.open_ids()));
+        ids.into_iter().filter_map(|id| Some((id, self.plan(id)?.inputs_outline()))).collect()
+    }
+}
+
+fn health(state: &PlanState) -> RangeMap<u32, Health> {
+    let mut health = RangeMap::new();
+    for (tasks, stage) in state.stages(state.all()) {
+        match stage {
+            Stage::Unknown => {}
+            Stage::Waiting => health.insert(tasks, Health::Open),
+            Stage::Cancelled => health.insert(tasks, Health::Cancelled),
+            Stage::Failing | Stage::Disputed | Stage::Failed => {
+                health.insert(tasks, Health::Broken)
+            }
+            Stage::Skipped | Stage::Local | Stage::Saved | Stage::Accepted => {
+                health.insert(tasks, Health::Done)
+            }
+        }
+    }
+    for (tasks, cell) in state.cells() {
+        if (cell.flagged() || cell.withdrawn().is_some()) && !cell.cancelled() {
+            health.insert(tasks, Health::Broken);
+        }
+    }
+    health
+}
+
+impl Kin {
+    fn plans(&self) -> impl Iterator<Item = (&PlanState, &Arc<Plan>)> {
+        self.states.iter().filter_map(|state| Some((state, state.definition.as_ref()?)))
+    }
+
+    /// Every task of the plan's latest file.
+    pub fn latest(&self) -> Result<Vec<Latest>, Fork> {
+        let versions =
+            Versions::new(self.plans().map(|(state, plan)| (state.id, &**plan)).collect());
+        let mut stages = RangeMap::new();
+        for state in &self.states {
+            let runs = state.stages(state.all());
+            stages.extend(runs.map(|(tasks, stage)| (TaskId::range(state.id, tasks), stage)));
+        }
+        let mut tasks = Vec::new();
+        for plain in versions.names_of(self.first) {
+            if let Some(version) = versions.latest(&plain)? {
+                let stage = stages.get(&version.task).copied().unwrap_or(Stage::Unknown);
+                tasks.push(Latest { plain, name: version.name, task: version.task, stage });
+            }
+        }
+        Ok(tasks)
+    }
+
+    /// Takes the file that the snapshot was made for.
+    pub fn revise(&self, file: &Plan) -> Result<Revised, PlanError> {
+        let relative = |(state, plan): (&PlanState, &Arc<Plan>)| Relative {
+            id: state.id,
+            plan: plan.clone(),
+            homes: state
+                .homes
+                .iter()
+                .copied()
+                .take(1)
+                .filter(|&it| self.fleet.contains(it))
+                .collect(),
+            has_begun: !plan.def().is_timed() || state.header.submitted <= self.now,
+            health: health(state),
+        };
+        let repeat = self.repeat_of(file)?;
+        let named = &file.def().witnesses;
+        let mut revised = repeat.as_ref().unwrap_or(file).revise(
+            (self.first, self.next_number),
+            &Vec::from_iter(self.plans().map(relative)),
+            if named.is_empty() { &self.witnesses } else { named }.clone(),
+            &self.fleet,
+        )?;
+        if repeat.is_some() {
+            revised.warnings.push("the other repeats of the standing plan stay as they are".into());
+        }
+        Ok(revised)
+    }
+
+    /// If the file is a standing plan's, what it makes of the repeat that is revised.
+    fn repeat_of(&self, file: &Plan) -> Result<Option<Plan>, PlanError> {
+        let refusal = |cause: &str| PlanError { block: None, key: None, cause: cause.into() };
+        let Some((state, first)) = self.plans().find(|(state, _)| state.id == self.first) else {
+            return Err(refusal("this node does not have the plan"));
+        };
+        if first.def().edition().is_some() {
+            return Err(refusal("that is an edition; revise the plan that it was made from"));
+        } else if file.def().repeat().is_none() {
+            return Ok(None);
+        }
+        let repeat = first.def().repeat().and_then(|it| file.repeated(it.number, &self.fleet));
+        let repeat = repeat.ok_or_else(|| refusal("the plan is none of the file's repeats"))??;
+        let mut def = repeat.into_def();
+        def.keys.insert(PlanKey::Start(state.header.submitted));
+        Plan::new(def, &self.fleet).map(Some)
+    }
+}

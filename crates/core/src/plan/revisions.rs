@@ -1,0 +1,155 @@
+//! Revisions: a corrected file runs only what it changes, and what is built on that.
+//!
+//! A revision is an ordinary plan. Its outputs have their *plain* names with a tag, and it lists the
+//! tasks that it replaces. No name is bound again, so a node that has not heard of it can finish the
+//! old tasks without harm.
+
+mod drafting;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rangemap::{RangeMap, RangeSet};
+use serde::{Deserialize, Serialize};
+
+pub use self::drafting::Revised;
+use super::{Plan, PlanDef, PlanKey};
+use crate::ids::{NodeId, PlanId, TaskId};
+
+/// What makes a plan a revision of another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision {
+    /// The plan as it was first submitted.
+    pub of: PlanId,
+    /// Follows each task's plain name.
+    pub tag: String,
+    /// So many of its first tasks are from the file. The rest are other plans' that were built on them.
+    pub own: u32,
+    /// The tasks that it does again, or that the file no longer has, as the start and end of each run.
+    pub replaces: Vec<(PlanId, Vec<[u32; 2]>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{plain} was revised on nodes that could not talk, as {}; revise its plan once more to join them",
+    names.join(" and ")
+)]
+pub struct Fork {
+    pub plain: String,
+    pub names: Vec<String>,
+}
+
+/// How a task stands, as far as a revision cares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Open,
+    /// It has a result, or is skipped.
+    Done,
+    /// It has failed, or is flagged or withdrawn.
+    Broken,
+    Cancelled,
+}
+
+/// A plan that bears on a revision.
+pub struct Relative {
+    pub id: PlanId,
+    pub plan: Arc<Plan>,
+    pub homes: Vec<NodeId>,
+    pub has_begun: bool,
+    /// It has gaps where this node does not follow the tasks.
+    pub health: RangeMap<u32, Health>,
+}
+
+/// One task that makes a plain name.
+#[derive(Clone, Debug)]
+pub struct Version<'p> {
+    pub name: String,
+    pub task: TaskId,
+    plan: &'p Plan,
+}
+
+/// Some plans, and which of their tasks have been replaced.
+pub struct Versions<'p> {
+    plans: Vec<(PlanId, &'p Plan)>,
+    replaced: RangeSet<TaskId>,
+}
+
+impl PlanDef {
+    pub fn revision(&self) -> Option<&Revision> {
+        self.keys.iter().find_map(|key| match key {
+            PlanKey::Revision(revision) => Some(revision),
+            _ => None,
+        })
+    }
+}
+
+impl Plan {
+    fn revision_tag(&self) -> &str {
+        self.def.revision().map_or("", |revision| &revision.tag)
+    }
+
+    /// The task's name as its planner wrote it.
+    pub fn plain_name(&self, task: u32) -> String {
+        let name = self.name(task);
+        name.strip_suffix(self.revision_tag()).unwrap_or(&name).into()
+    }
+}
+
+impl<'p> Versions<'p> {
+    pub fn new(plans: Vec<(PlanId, &'p Plan)>) -> Self {
+        let mut replaced = RangeSet::new();
+        let revisions = plans.iter().filter_map(|(_, plan)| plan.def.revision());
+        for (plan, ranges) in revisions.flat_map(|revision| &revision.replaces) {
+            for tasks in
+                ranges.iter().map(|&[start, end]| start..end).filter(|tasks| !tasks.is_empty())
+            {
+                replaced.insert(TaskId::range(*plan, tasks));
+            }
+        }
+        Self { plans, replaced }
+    }
+
+    fn all(&self, plain: &str) -> Vec<Version<'p>> {
+        let version = |&(id, plan): &(PlanId, &'p Plan)| {
+            let name = [plain, plan.revision_tag()].concat();
+            Some(Version { task: TaskId { plan: id, index: plan.producer(&name)? }, name, plan })
+        };
+        self.plans.iter().filter_map(version).collect()
+    }
+
+    /// Those that nothing replaces, one for each name.
+    fn live(&self, plain: &str) -> Vec<Version<'p>> {
+        let mut versions = self.all(plain);
+        let is_revised = versions.iter().any(|it| it.name != plain);
+        versions.retain(|it| !(self.replaced.contains(&it.task) || is_revised && it.name == plain));
+        versions.sort_by(|a, b| a.name.cmp(&b.name));
+        versions.dedup_by(|a, b| a.name == b.name);
+        versions
+    }
+
+    /// `None` if none of these plans makes the name, or it was dropped.
+    pub fn latest(&self, plain: &str) -> Result<Option<Version<'p>>, Fork> {
+        let mut live = self.live(plain);
+        if live.len() > 1 {
+            return Err(Fork {
+                plain: plain.into(),
+                names: live.into_iter().map(|it| it.name).collect(),
+            });
+        }
+        Ok(live.pop())
+    }
+
+    /// The plain names that the plan's file has had at any time, those of the first in their order.
+    pub fn names_of(&self, first: PlanId) -> Vec<String> {
+        let Some((_, original)) = self.plans.iter().find(|(id, _)| *id == first) else {
+            return Vec::new();
+        };
+        let mut added = BTreeSet::new();
+        for (_, plan) in &self.plans {
+            let own = plan.def.revision().filter(|it| it.of == first).map_or(0, |it| it.own);
+            let names = (0..own.min(plan.task_count())).map(|task| plan.plain_name(task));
+            added.extend(names.filter(|name| original.producer(name).is_none()));
+        }
+        (0..original.task_count()).map(|task| original.name(task)).chain(added).collect()
+    }
+}

@@ -1,0 +1,314 @@
+//! Comparing a corrected file with its plan as that now stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashSet;
+
+use super::{Health, Relative, Revision, Version, Versions};
+use crate::fleet::Fleet;
+use crate::ids::{NodeId, PlanId, TaskId};
+use crate::ledger::runs::ranges_of;
+use crate::plan::deriving::{MOST_NAMES, tag, too_many_names};
+use crate::plan::template::escape_name;
+use crate::plan::{BlockDef, BlockKey, Draft, Output, Plan, PlanError, PlanKey, Series};
+
+/// What a corrected file comes to.
+#[derive(Debug)]
+pub struct Revised {
+    /// `None` if there is nothing to run.
+    pub plan: Option<Plan>,
+    /// The tasks that stay as they are, in the file and in the other plans that are touched.
+    pub kept: u32,
+    pub to_run: u32,
+    /// The tasks that the file no longer has.
+    pub dropped: u32,
+    /// The other plans, each with how many of the tasks to run are its.
+    pub followers: Vec<(String, u32)>,
+    pub warnings: Vec<String>,
+}
+
+struct Drafting<'p> {
+    file: &'p Plan,
+    fleet: &'p Fleet,
+    relatives: BTreeMap<PlanId, &'p Relative>,
+    versions: Versions<'p>,
+    /// The plain names that earlier files have had.
+    former: FxHashSet<String>,
+    /// The plain names that are made again, and those of them whose readers have yet to be.
+    fresh: FxHashSet<String>,
+    unfollowed: Vec<String>,
+    own: BTreeSet<u32>,
+    followers: BTreeSet<TaskId>,
+    replaced: BTreeSet<TaskId>,
+    left_behind: BTreeSet<&'p str>,
+}
+
+/// What a result depends on. The rest of a block only bears on when and where it runs.
+fn work_of(block: &BlockDef) -> impl PartialEq {
+    let keys = block.keys.iter().filter_map(|key| match key {
+        BlockKey::Cores(_) | BlockKey::Memory(_) | BlockKey::Nodes(_) | BlockKey::Editions(_) => {
+            None
+        }
+        BlockKey::Output(Output { file, .. }) => Some(Err(file)),
+        other => Some(Ok(other)),
+    });
+    let BlockDef { kind, kind_version, inputs, args, verify, gather, .. } = block;
+    (kind, kind_version, inputs, args, verify, gather, Vec::from_iter(keys))
+}
+
+impl Plan {
+    /// The revision of that `number` which turns the plan `first` into this one. The `relatives` are that
+    /// plan, those that read from it or share its names, and the revisions of all that they make or read.
+    pub fn revise(
+        &self,
+        (first, number): (PlanId, u32),
+        relatives: &[Relative],
+        witnesses: Vec<NodeId>,
+        fleet: &Fleet,
+    ) -> Result<Revised, PlanError> {
+        let versions = Versions::new(relatives.iter().map(|it| (it.id, &*it.plan)).collect());
+        let former = versions.names_of(first);
+        let mut drafting = Drafting {
+            file: self,
+            fleet,
+            relatives: relatives.iter().map(|it| (it.id, it)).collect(),
+            versions,
+            former: former.iter().cloned().collect(),
+            fresh: FxHashSet::default(),
+            unfollowed: Vec::new(),
+            own: BTreeSet::new(),
+            followers: BTreeSet::new(),
+            replaced: BTreeSet::new(),
+            left_behind: BTreeSet::new(),
+        };
+        let mut dropped = 0;
+        for name in former.iter().filter(|name| self.producer(name).is_none()) {
+            dropped += u32::from(drafting.drop_task(name)?);
+        }
+        for task in 0..self.task_count() {
+            drafting.compare(task)?;
+        }
+        while let Some(name) = drafting.unfollowed.pop() {
+            self.consumers(&name, |tasks, _| tasks.for_each(|task| drafting.remake_own(task)));
+            for version in drafting.versions.all(&name) {
+                drafting.follow(&version.name);
+            }
+        }
+        drafting.finish((first, number), dropped, witnesses)
+    }
+}
+
+impl<'p> Drafting<'p> {
+    fn health(&self, task: TaskId) -> Option<Health> {
+        self.relatives[&task.plan].health.get(&task.index).copied()
+    }
+
+    /// The tasks of other plans that read the dataset, and that are still meant to count.
+    fn readers(&self, dataset: &str) -> Vec<(&'p Relative, u32)> {
+        let mut readers = Vec::new();
+        for &relative in self.relatives.values() {
+            relative
+                .plan
+                .consumers(dataset, |tasks, _| readers.extend(tasks.map(|it| (relative, it))));
+        }
+        readers.retain(|&(relative, index)| {
+            let task = TaskId { plan: relative.id, index };
+            !self.versions.replaced.contains(&task)
+                && self.health(task) != Some(Health::Cancelled)
+                && !self.former.contains(&relative.plan.plain_name(index))
+        });
+        readers
+    }
+
+    /// Tells whether the plan still had the task.
+    fn drop_task(&mut self, plain: &str) -> Result<bool, PlanError> {
+        let live = self.versions.live(plain);
+        let mut reader = None;
+        self.file.consumers(plain, |tasks, _| reader = Some(self.file.name(tasks.start)));
+        let mut others = live.iter().flat_map(|version| self.readers(&version.name));
+        if let Some(reader) = reader.or_else(|| others.next().map(|(it, task)| it.plan.name(task)))
+        {
+            return Err(PlanError::of_plan(format!(
+                "{reader} reads {plain}, which the file no longer makes; a revision takes the whole plan"
+            )));
+        }
+        self.replaced.extend(live.iter().map(|version| version.task));
+        Ok(!live.is_empty())
+    }
+
+    fn compare(&mut self, task: u32) -> Result<(), PlanError> {
+        let plain = self.file.name(task);
+        let versions = self.versions.all(&plain);
+        if let Some(other) = versions.first().filter(|_| !self.former.contains(&plain)) {
+            let plan = &other.plan.def.name;
+            return Err(PlanError::of_plan(format!(
+                "{plain} is made by plan {plan}; revise that one"
+            )));
+        }
+        match &self.versions.live(&plain)[..] {
+            [only] if self.is_kept(task, only)? => {
+                // A reader of an older version may have been unknown when that was replaced.
+                for older in versions.iter().filter(|it| it.name != only.name) {
+                    self.follow(&older.name);
+                }
+            }
+            _ => self.remake_own(task),
+        }
+        Ok(())
+    }
+
+    fn is_kept(&self, task: u32, old: &Version) -> Result<bool, PlanError> {
+        let Some(health) = self.health(old.task) else {
+            let cause = format!("this node does not follow {}; ask the plan's home", old.name);
+            return Err(PlanError::of_plan(cause));
+        };
+        let mut inputs = Vec::new();
+        for input in self.file.inputs(task) {
+            let Ok(latest) = self.versions.latest(&input) else { return Ok(false) };
+            inputs.push(Some(latest.map_or(input, |version| version.name)));
+        }
+        let new = self.file.spell_out(task, "", &inputs, self.fleet);
+        let (plan, index) = (old.plan, old.task.index);
+        let inputs = Vec::from_iter(plan.inputs(index).into_iter().map(Some));
+        let kind_version = plan.block(index).kind_version.clone();
+        let old = BlockDef { kind_version, ..plan.spell_out(index, "", &inputs, self.fleet) };
+        Ok(match health {
+            Health::Open => new == old,
+            Health::Done => work_of(&new) == work_of(&old),
+            Health::Broken | Health::Cancelled => false,
+        })
+    }
+
+    /// Tells whether that is news.
+    fn remake(&mut self, plain: String) -> bool {
+        if !self.fresh.insert(plain.clone()) {
+            return false;
+        }
+        let versions = self.versions.all(&plain).into_iter().map(|version| version.task);
+        self.replaced.extend(versions.filter(|task| !self.versions.replaced.contains(task)));
+        self.unfollowed.push(plain);
+        true
+    }
+
+    fn remake_own(&mut self, task: u32) {
+        if self.own.insert(task) {
+            self.remake(self.file.name(task));
+        }
+    }
+
+    fn follow(&mut self, dataset: &str) {
+        for (relative, index) in self.readers(dataset) {
+            let task = TaskId { plan: relative.id, index };
+            if !relative.has_begun || self.health(task).is_none() {
+                self.left_behind.insert(&relative.plan.def.name);
+            } else if self.remake(relative.plan.plain_name(index)) {
+                self.followers.insert(task);
+            }
+        }
+    }
+
+    /// The plan as it was first submitted that has this task's plain name.
+    fn origin(&self, task: TaskId) -> &'p Plan {
+        let plan = &*self.relatives[&task.plan].plan;
+        let plain = plan.plain_name(task.index);
+        self.versions.all(&plain).iter().find(|it| it.name == plain).map_or(plan, |it| it.plan)
+    }
+
+    /// The plain name of which this is a version.
+    fn plain<'n>(&self, name: &'n str) -> &'n str {
+        let maker = self.relatives.values().find(|it| it.plan.producer(name).is_some());
+        maker.and_then(|it| name.strip_suffix(it.plan.revision_tag())).unwrap_or(name)
+    }
+
+    fn spell_out(&self, plan: &Plan, task: u32, tag: &str) -> Result<BlockDef, PlanError> {
+        let mut inputs = Vec::new();
+        for input in plan.inputs(task) {
+            // The file may name one version on purpose.
+            let plain = if std::ptr::eq(plan, self.file) { &input } else { self.plain(&input) };
+            inputs.push(Some(if self.fresh.contains(plain) {
+                [plain, tag].concat()
+            } else {
+                let latest = self.versions.latest(plain);
+                let latest = latest.map_err(|fork| PlanError::of_plan(fork.to_string()))?;
+                latest.map_or(input, |version| version.name)
+            }));
+        }
+        Ok(plan.spell_out(task, &(plan.plain_name(task) + tag), &inputs, self.fleet))
+    }
+
+    fn draft(&self, tag: &str) -> Result<Draft, PlanError> {
+        let own = self.own.iter().map(|&task| (self.file, task, &[][..]));
+        let followers = self.followers.iter().map(|task| {
+            let relative = self.relatives[&task.plan];
+            (&*relative.plan, task.index, &relative.homes[..])
+        });
+        let (mut draft, mut names) = (Draft::default(), 0);
+        for (plan, task, homes) in own.chain(followers) {
+            names += 1 + u64::from(plan.block(task).input_count);
+            if names > MOST_NAMES {
+                return Err(too_many_names());
+            }
+            let mut block = self.spell_out(plan, task, tag)?;
+            // Another plan's planner looks for its results at that plan's homes.
+            if !plan.block(task).is_on_request() {
+                block
+                    .deliver
+                    .extend(homes.iter().map(|&it| escape_name(&self.fleet.node(it).name)));
+            }
+            draft.push(&block);
+        }
+        Ok(draft)
+    }
+
+    fn finish(
+        self,
+        (first, number): (PlanId, u32),
+        dropped: u32,
+        witnesses: Vec<NodeId>,
+    ) -> Result<Revised, PlanError> {
+        let (own, mut touched) = (self.own.len() as u32, BTreeMap::new());
+        for plan in self.followers.iter().map(|&task| self.origin(task)) {
+            touched.entry(&plan.def.name).or_insert((plan.task_count(), 0)).1 += 1;
+        }
+        let to_run = own + self.followers.len() as u32;
+        let all = self.file.task_count() + touched.values().map(|(all, _)| all).sum::<u32>();
+        let warn = |plan| {
+            format!(
+                "plan {plan} has not begun or is not followed here, so it still reads the old results; \
+                 revise it too"
+            )
+        };
+        let mut revised = Revised {
+            plan: None,
+            kept: all.saturating_sub(to_run),
+            to_run,
+            dropped,
+            followers: touched
+                .into_iter()
+                .map(|(name, (_, count))| (name.clone(), count))
+                .collect(),
+            warnings: self.left_behind.iter().map(warn).collect(),
+        };
+        if to_run == 0 && dropped > 0 {
+            let cause =
+                "the file only leaves tasks out, so there is nothing to run; cancel them instead";
+            return Err(PlanError::of_plan(cause.into()));
+        } else if to_run == 0 {
+            return Ok(revised);
+        }
+        let replaced = Vec::from_iter(self.replaced.iter().copied());
+        let mut replaces = Vec::new();
+        for tasks in replaced.chunk_by(|a, b| a.plan == b.plan) {
+            let runs = ranges_of(tasks.iter().map(|task| task.index)).into_iter();
+            replaces.push((tasks[0].plan, Vec::from_iter(runs.map(|run| [run.start, run.end]))));
+        }
+        let mut keys = self.file.def.keys.clone();
+        keys.retain(|key| matches!(key, PlanKey::Home(_) | PlanKey::Start(_)));
+        let name = Series::Revisions.name(&self.relatives[&first].plan.def.name, number);
+        let tag = tag(&(first, &name, &witnesses, &keys, &replaces, self.draft("@")?.digest()));
+        let draft = self.draft(&tag)?;
+        keys.insert(PlanKey::Revision(Revision { of: first, tag, own, replaces }));
+        revised.plan = Some(draft.with_keys(keys).into_compact(name, witnesses, self.fleet)?);
+        Ok(revised)
+    }
+}

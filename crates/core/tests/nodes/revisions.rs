@@ -1,0 +1,156 @@
+//! A corrected file runs only what it changes, and what is built on that.
+
+use std::collections::BTreeMap;
+
+use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::io::{Command, Order, Reply};
+use corvid_core::node::inspect::{Latest, Stage};
+use corvid_core::plan::{BlockDef, Plan, PlanDef, Values};
+use corvid_core::time::{HOUR, MINUTE};
+
+use crate::bench::{Bench, NODES};
+use crate::{block, plan};
+
+/// A class for each of 24 frames, and a mesh for each class. The first 8 meshes take the argument.
+fn survey(frames: &[(u64, &str)], argument: &str) -> PlanDef {
+    let class = |i| {
+        let frame = frames.iter().find(|it| it.0 == i).map_or("raw/frame", |it| it.1);
+        BlockDef { name: format!("class/{i}"), ..block("", 1, &[frame], false) }
+    };
+    let mesh = |first, last, argument: &str| BlockDef {
+        each: vec![("i".into(), Values::range(first, last))],
+        args: vec![argument.into()],
+        ..block("mesh", 1, &["class/{i}"], false)
+    };
+    plan(0..4, (1..=24).map(class).chain([mesh(1, 8, argument), mesh(9, 24, "fine")]).collect())
+}
+
+fn given() -> (Bench, [PlanId; 2]) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    ["raw/frame", "raw/clean"].into_iter().for_each(|name| bench.put(2, name, name));
+    let maps = PlanDef {
+        name: "maps".into(),
+        ..plan(0..4, vec![block("mosaic", 1, &["mesh/{1..24}"], false)])
+    };
+    let ids = [bench.submit(0, &survey(&[], "fine")), bench.submit(1, &maps)];
+    (bench, ids)
+}
+
+fn latest(bench: &Bench, plan: PlanId) -> Vec<Latest> {
+    bench.hosts[0].node.inspect(0).kin(plan, None).unwrap().latest().unwrap()
+}
+
+/// Runs both plans to their end, and checks that each latest result was built on latest ones alone.
+fn finish(bench: &mut Bench, ids: [PlanId; 2]) {
+    bench.wait(MINUTE);
+    bench.drain();
+    let all = |bench: &Bench| Vec::from_iter(ids.into_iter().flat_map(|id| latest(bench, id)));
+    assert!(bench.run_until(|bench| all(bench).iter().all(|it| it.stage == Stage::Accepted)));
+    let tasks = BTreeMap::from_iter(all(bench).into_iter().map(|it| (it.name, it.task)));
+    for (input, hash) in tasks.values().flat_map(|task| &bench.accepted[task].inputs) {
+        assert!(
+            input.starts_with("raw/") || bench.accepted[&tasks[input]].hash == *hash,
+            "{input}"
+        );
+    }
+    let ledger = bench.hosts[0].node.ledger();
+    assert!(bench.runs.keys().all(|&(task, _)| !ledger.task(task).unwrap().flagged()));
+}
+
+/// Gives how many tasks are kept, to run and dropped.
+fn revise(bench: &mut Bench, node: usize, plan: PlanId, file: PlanDef) -> Result<[u32; 3], String> {
+    let parsed = Plan::new(file.clone(), &bench.fleet).unwrap();
+    let kin = bench.hosts[node].node.inspect(0).kin(plan, Some(&parsed)).unwrap();
+    let revised = kin.revise(&parsed).map_err(|error| error.cause)?;
+    let reply = bench.hosts[node].node.revise(bench.now, plan, file).unwrap();
+    assert_eq!(reply == Reply::Done, revised.to_run == 0);
+    Ok([revised.kept, revised.to_run, revised.dropped])
+}
+
+#[test]
+fn one_input_runs_3_of_49_tasks_and_an_argument_of_8_runs_9() {
+    let (mut bench, ids) = given();
+    finish(&mut bench, ids);
+    for (file, to_run) in [
+        (survey(&[], "fine"), 0),
+        (survey(&[(3, "raw/clean")], "fine"), 3),
+        (survey(&[(3, "raw/clean")], "fine"), 0),
+        (survey(&[(3, "raw/clean")], "coarse"), 9),
+        (survey(&[], "coarse"), 3),
+    ] {
+        let before = bench.accepted.len();
+        assert_eq!(
+            revise(&mut bench, 0, ids[0], file),
+            Ok([49 - to_run - u32::from(to_run == 0), to_run, 0])
+        );
+        finish(&mut bench, ids);
+        assert_eq!(bench.accepted.len() - before, to_run as usize);
+        let mosaic = bench.hosts[1].node.inspect(0).latest("mosaic/1").unwrap();
+        assert_eq!(mosaic, latest(&bench, ids[1])[0].name);
+        assert!(bench.run_until(|it| it.hosts[1].node.inspect(0).choose(&mosaic, None).is_ok()));
+    }
+}
+
+#[test]
+fn a_rover_that_is_cut_off_finishes_the_old_version_without_harm() {
+    let (mut bench, ids) = given();
+    bench.slow_jobs = true;
+    while bench.hosts[2].jobs.is_empty() {
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    (0..NODES).for_each(|peer| bench.cut(2, peer));
+    assert_eq!(
+        revise(&mut bench, 0, ids[0], survey(&[(1, "raw/clean")], "coarse")),
+        Ok([39, 10, 0])
+    );
+    while bench.finish(2, false) {}
+    assert!(bench.runs.keys().any(|it| it.0 == TaskId { plan: ids[0], index: 0 }));
+    bench.slow_jobs = false;
+    bench.link_all();
+    finish(&mut bench, ids);
+}
+
+#[test]
+fn revisions_made_apart_fork_a_name_until_a_third_joins_them() {
+    let (mut bench, ids) = given();
+    finish(&mut bench, ids);
+    assert_eq!(revise(&mut bench, 0, ids[0], survey(&[(3, "raw/clean")], "fine")), Ok([46, 3, 0]));
+    assert_eq!(revise(&mut bench, 1, ids[0], survey(&[(4, "raw/clean")], "fine")), Ok([46, 3, 0]));
+    assert!(bench.run_until(|it| it.hosts[0].node.inspect(0).latest("mosaic/1").is_err()));
+    let both = survey(&[(3, "raw/clean"), (4, "raw/clean")], "fine");
+    assert_eq!(revise(&mut bench, 0, ids[0], both), Ok([48, 1, 0]));
+    finish(&mut bench, ids);
+}
+
+#[test]
+fn stopped_tasks_run_again_and_replaced_ones_are_cancelled() {
+    let mut bench = Bench::new();
+    let file = |count, deadline| {
+        let late = BlockDef { deadline, ..block("late", 1, &["raw/none"], false) };
+        plan(0..4, vec![late, block("a", count, &["raw/none"], false)])
+    };
+    let id = bench.submit(0, &file(3, HOUR));
+    let tasks = std::iter::once(1..2).collect();
+    bench.command(0, Command::Order { plan: id, tasks, order: Order::Cancel }).unwrap();
+    assert_eq!(revise(&mut bench, 0, id, file(2, 2 * HOUR)), Ok([1, 2, 1]));
+    let stage = |index| bench.hosts[0].node.inspect(0).stage(TaskId { plan: id, index });
+    assert_eq!([0, 2, 3].map(stage), [Stage::Cancelled, Stage::Waiting, Stage::Cancelled]);
+    assert_eq!(revise(&mut bench, 0, id, file(4, 2 * HOUR)), Ok([3, 2, 0]));
+    let names = Vec::from_iter(latest(&bench, id).into_iter().map(|it| it.plain));
+    assert_eq!(names, ["late/1", "a/1", "a/2", "a/3", "a/4"]);
+}
+
+#[test]
+fn a_file_may_neither_strand_a_reader_nor_take_another_plans_name() {
+    let (mut bench, ids) = given();
+    finish(&mut bench, ids);
+    let mut file = survey(&[], "coarse");
+    file.blocks.push(block("mosaic", 1, &[], false));
+    let refusal = revise(&mut bench, 0, ids[0], file.clone()).unwrap_err();
+    assert!(refusal.contains("made by plan maps"), "{refusal}");
+    file.blocks.truncate(25);
+    let refusal = revise(&mut bench, 0, ids[0], file).unwrap_err();
+    assert!(refusal.contains("mosaic/1 reads mesh/9"), "{refusal}");
+}
