@@ -93,10 +93,10 @@ class Manual(unittest.TestCase):
         printed = follow("quickstart.md", "planning.md", "tasks.md")
         for expected in [
             "\n4\n15\n31\n",
-            "2\t3\t4\t5\t9\t15\t26\t31\t58",
-            "unrecognized option '--revrse'",
+            "accepted results in results",
+            "unexpected argument '--slop'",
             "which is withdrawn (bad build)",
-            "\n0\n1\n2\n",
+            "96  an input will never exist",
             "\n31 15\n",
         ]:
             self.assertIn(expected, printed)

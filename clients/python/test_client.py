@@ -71,6 +71,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.get("again/dug/ridge").data, b"1\n2\n")
         self.assertEqual(self.node.release(names=["dig/ridge"])["datasets"], 1)
 
+    def test_a_task_with_several_outputs_is_named_and_ordered_as_one(self):
+        task = {**example.PLAN["tasks"][0], "name": "two/{site}", "inputs": ["never"]}
+        size = {"size": task.pop("output_size")}
+        task["outputs"] = {"small": size, "large": {**size, "send": "on-request"}}
+        self.node.submit({"name": "two", "tasks": [task]})
+        outputs = self.node.why("two/ridge")["answer"]["outputs"]
+        self.assertEqual(outputs, ["two/ridge/small", "two/ridge/large"])
+        (large,) = self.node.tasks("two", prefix="two/ridge/large")
+        self.assertTrue(large["on_request"])
+        self.assertEqual(self.node.cancel("two", ["two/ridge"])["tasks"], 2)
+
     def test_taking_over_a_plan_of_this_node_changes_nothing(self):
         task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}
         self.node.submit({"name": "mine", "tasks": [task]})

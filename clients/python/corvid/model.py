@@ -219,6 +219,7 @@ class Task(TypedDict):
     lost: bool
     cancelled: bool
     overridden: bool
+    on_request: bool
 
 
 class Withdrawal(TypedDict):
@@ -270,6 +271,7 @@ class Why(TypedDict):
     sentence: str
     task: Task | None
     datasets: list[Dataset]
+    outputs: list[str]
     lacking: int
     lacks: list[Lack]
     stuck_behind: str | None

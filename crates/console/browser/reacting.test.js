@@ -1,4 +1,4 @@
-import { browserTest, follow, planFile, rovers, sees } from "./rig.js";
+import { browserTest, fleet, follow, planFile, rovers, sees, visit } from "./rig.js";
 
 const DESKS = `[[node]]\nname = "desk-{1..2}"\nrole = "lander"\nstorage = "1 GB"\nslots = 0\n`;
 
@@ -11,4 +11,21 @@ browserTest("an outlook that cannot be told is not shown as a miss", async (rig)
   await sees(page, "cannot tell of 3");
   await follow(page, "sol");
   await sees(page, "Cannot tell of 3 tasks: the forecast does not say", "cannot-tell");
+});
+
+browserTest("a task's outputs lead to each other", async (rig) => {
+  const [home, [{ address }]] = await fleet(rig, 3, 3);
+  const outputs = { preview: { size: "1 kB" }, cloud: { size: "9 kB", send: "on-request" } };
+  const plan = planFile(rig, { name: "mesh", output_size: undefined, outputs });
+  rig.corvid("submit", plan, "--node", home);
+  rig.corvid("wait", "sol", "--node", home);
+  const page = await rig.open(address);
+  await follow(page, "sol");
+  await page.getByRole("row", { name: /^mesh\/cloud ?on request/ }).waitFor();
+  await visit(page, "mesh");
+  await sees(page, "A task with several outputs");
+  await follow(page, "mesh/preview");
+  await sees(page, "mesh/preview is accepted", "outputs");
+  await follow(page, "mesh/cloud");
+  await sees(page, "mesh/cloud is accepted");
 });

@@ -87,8 +87,10 @@ export function stateMark(state) {
 
 export function badges(item) {
   const marks = { ...item, cancelled: item.cancelled && item.state !== "cancelled" };
+  marks["on request"] = item.on_request;
   return [
     "running",
+    "on request",
     "lost",
     "flagged",
     "refused",

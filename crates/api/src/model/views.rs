@@ -338,6 +338,9 @@ pub struct Task {
     /// A cancel has no effect, because a retry was given that its node had not heard of.
     #[serde(default)]
     pub overridden: bool,
+    /// Its result is saved, but goes home only when it is asked for.
+    #[serde(default)]
+    pub on_request: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -460,6 +463,9 @@ pub struct Why {
     pub sentence: String,
     pub task: Option<Task>,
     pub datasets: Vec<Dataset>,
+    /// All outputs of the task with several that has this name, or makes it.
+    #[serde(default)]
+    pub outputs: Vec<String>,
     /// How many of a waiting task's first 10,000 inputs are not on the answering node.
     #[serde(default)]
     pub lacking: u32,

@@ -48,11 +48,13 @@ export async function taskView(source, { name, plan, logs: wanted }) {
   const target = { plan: task?.plan, choose, what: "task", name };
   const action = task?.cancelled || RETRIABLE.includes(task?.state) ? "retry" : "cancel";
   const isOver = ["accepted", "skipped", "unknown"].includes(task?.state) && action === "cancel";
+  const isSeveral = !task && why.outputs?.length > 0;
+  const noun = isSeveral ? "A task with several outputs" : "A dataset";
   const orderable = source.live && task && !isOver;
   return [
     heading(
       named(name),
-      task ? h("a", { href: href("plan", { id: task.plan }) }, "Back to its plan") : "A dataset",
+      task ? h("a", { href: href("plan", { id: task.plan }) }, "Back to its plan") : noun,
       orderable && orderButton(source, action, target),
     ),
     h("p.sentence", sentence),
@@ -62,10 +64,10 @@ export async function taskView(source, { name, plan, logs: wanted }) {
         "div",
         why.lacking > 0 && lacksCard(why),
         outputs,
-        source.live && !datasets.length && absentCard(source, name, why),
+        source.live && !datasets.length && !isSeveral && absentCard(source, name, why),
         logs,
       ),
-      h("div", task && taskCard(why, source.live), lineage),
+      h("div", task && taskCard(why, source.live), siblingsCard(why), lineage),
     ),
   ];
 }
@@ -100,6 +102,11 @@ function lacksCard({ task, lacks, lacking }) {
     ),
     more > 0 && h("p.note", `and ${count(more, "more input")}`),
   );
+}
+
+function siblingsCard({ task, outputs }) {
+  const line = (name) => h("li", nameLink(name, task?.plan));
+  return outputs?.length > 0 && card("Made together", null, h("ul.list", outputs.map(line)));
 }
 
 function taskCard({ task, stuck_behind }, live) {
@@ -176,11 +183,14 @@ function absentCard(source, name, why) {
 }
 
 function elsewhere(source, name, title = "Its bytes are on other nodes") {
-  const ask = async () => {
-    await source.post("data/fetch", {}, { names: [name] });
-    return "Asked for. It shows here when a contact brings it.";
+  const button = (label, priority) => {
+    const ask = async () => {
+      await source.post("data/fetch", {}, { names: [name], priority });
+      return "Asked for. It shows here when a contact brings it.";
+    };
+    return h("button", { onclick: (event) => act(ask, event.currentTarget) }, label);
   };
-  return empty(title, h("button", { onclick: (event) => act(ask, event.currentTarget) }, "Fetch"));
+  return empty(title, button("Fetch"), " ", button("Rush, at priority 9", 9));
 }
 
 function lineageCard({ node, kind, kind_version, args, inputs }) {

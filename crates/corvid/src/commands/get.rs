@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use corvid_api::{
     Client, Code, Content, DatasetsQuery, Error, GetQuery, Origin, Page, ReadOutcome, ReadRequest,
-    State, TaskState, TasksQuery, ViewQuery, limits, words,
+    State, Task, TaskState, TasksQuery, ViewQuery, limits, words,
 };
 use corvid_core::plan::INTO_FOLDER;
 use corvid_core::time::Millis;
@@ -57,7 +57,8 @@ pub struct Args {
     /// Replace files that hold other bytes
     #[arg(long)]
     force: bool,
-    /// Fetch at this priority, from 0 to 9 with 9 first. The request then stands for a week
+    /// Fetch at this priority, from 0 to 9 with 9 first. The request then stands for a week.
+    /// With --plan, this also asks for the outputs that are sent only on request
     #[arg(long, value_parser = clap::value_parser!(u8).range(..=9))]
     priority: Option<u8>,
     /// How long to wait for data from other nodes, and for a plan. A request for data stands for a day
@@ -157,6 +158,8 @@ struct Report {
     unfinished: u64,
     /// Results that did not reach this node in time.
     elsewhere: u64,
+    /// Outputs that are sent only on request, and were not asked for.
+    on_request: u64,
     withdrawn: u64,
     /// Results that were written, and are flagged.
     flagged: u64,
@@ -165,18 +168,27 @@ struct Report {
     failures: Vec<String>,
 }
 
+struct Row {
+    name: String,
+    state: TaskState,
+    /// It is on other nodes, and stays there unless it is asked for.
+    needs_request: bool,
+}
+
+impl From<Task> for Row {
+    fn from(task: Task) -> Self {
+        Self { name: task.name, state: task.state, needs_request: task.on_request && !task.here }
+    }
+}
+
 /// The plan's tasks, or else the datasets on the node. Raw data is as final as an accepted result.
-async fn list(
-    client: &Client,
-    args: &Args,
-    after: Option<String>,
-) -> anyhow::Result<Page<(String, TaskState)>> {
+async fn list(client: &Client, args: &Args, after: Option<String>) -> anyhow::Result<Page<Row>> {
     let (prefix, limit) = (args.prefix.clone().unwrap_or_default(), Some(limits::ITEMS));
     let stale = args.freshness.stale;
     if let Some(plan) = args.plan.clone() {
         let query = TasksQuery { plan, prefix, after, limit, stale, ..TasksQuery::default() };
         let Page { rows, next } = client.tasks(&query).await?.answer;
-        return Ok(Page { rows: rows.into_iter().map(|it| (it.name, it.state)).collect(), next });
+        return Ok(Page { rows: rows.into_iter().map(Row::from).collect(), next });
     }
     let query = DatasetsQuery { prefix, after, limit, stale, ..DatasetsQuery::default() };
     let Page { rows, next } = client.datasets(&query).await?.answer;
@@ -184,7 +196,8 @@ async fn list(
     let names = rows.chunk_by(|a, b| a.name == b.name).map(|sides| {
         let is_final =
             sides.iter().any(|it| it.origin != Origin::Result || it.state == State::Accepted);
-        (sides[0].name.clone(), if is_final { TaskState::Accepted } else { TaskState::Local })
+        let state = if is_final { TaskState::Accepted } else { TaskState::Local };
+        Row { name: sides[0].name.clone(), state, needs_request: false }
     });
     Ok(Page { rows: names.collect(), next })
 }
@@ -222,16 +235,19 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     loop {
         let page = list(client, args, after).await?;
         listed += page.rows.len();
-        page.rows.iter().for_each(|(name, _)| writer.layout.add(name));
-        let (wanted, unfinished): (Vec<_>, Vec<_>) =
-            page.rows.into_iter().partition(|(_, state)| match state {
-                TaskState::Accepted => true,
-                TaskState::Local | TaskState::Saved => args.provisional,
-                _ => false,
-            });
-        let due = unfinished.iter().filter(|(_, state)| *state != TaskState::Skipped);
-        writer.report.unfinished += due.count() as u64;
-        pages.push(Vec::from_iter(wanted.into_iter().map(|(name, _)| name)));
+        let mut wanted = Vec::new();
+        for Row { name, state, needs_request } in page.rows {
+            writer.layout.add(&name);
+            let is_made = matches!(state, TaskState::Local | TaskState::Saved);
+            if state != TaskState::Accepted && !(is_made && args.provisional) {
+                writer.report.unfinished += u64::from(state != TaskState::Skipped);
+            } else if needs_request && args.priority.is_none() {
+                writer.report.on_request += 1;
+            } else {
+                wanted.push(name);
+            }
+        }
+        pages.push(wanted);
         after = page.next;
         if after.is_none() {
             break;
@@ -304,6 +320,7 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.flagged, "written, but flagged; see `corvid flags`"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),
+            (report.on_request, "left out as sent only on request; --priority asks for them"),
             (report.withdrawn, "left out as withdrawn; --withdrawn writes them"),
         ];
         for (count, what) in others.into_iter().filter(|(count, _)| *count > 0) {

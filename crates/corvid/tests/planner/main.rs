@@ -16,6 +16,7 @@ mod outlook;
 mod plans;
 mod prefixes;
 mod python;
+mod reacting;
 mod scripts;
 mod sleep;
 mod standing;

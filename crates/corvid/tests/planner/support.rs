@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use corvid_daemon::Settings;
-use corvid_harness::{LocalFleet, Options};
+use corvid_harness::{Links, LocalFleet, Options};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -65,9 +65,13 @@ impl Basin {
 
     /// The same, with so many mission seconds to a real one.
     pub fn at_speed(time_scale: f64, nodes: &str) -> Self {
+        Self::on_links(Links::AlwaysUp, time_scale, nodes)
+    }
+
+    pub fn on_links(links: Links, time_scale: f64, nodes: &str) -> Self {
         let toml = format!("name = 'test'\nmax_drift_ppm = 200\n{nodes}\n{KINDS}");
         let (dir, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
-        let options = Options { time_scale, ..Options::new(PROGRAM) };
+        let options = Options { links, time_scale, ..Options::new(PROGRAM) };
         let fleet = runtime.block_on(LocalFleet::start(&dir.path().join("fleet"), &toml, options));
         let basin = Self { fleet: fleet.unwrap(), runtime, dir };
         for node in basin.fleet.nodes() {

@@ -208,9 +208,15 @@ pub fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
         }
         Selection::Names(names) if names.is_empty() => Err(invalid("the order names no task")),
         Selection::Names(names) => {
-            let index =
-                |name: &String| plan.producer(name).ok_or_else(|| none(format!("{name:?}")));
-            let mut indices = names.iter().map(index).collect::<Result<Vec<_>>>()?;
+            let mut indices = Vec::new();
+            for name in names {
+                let named =
+                    plan.producer(name).map_or_else(|| plan.outputs_of(name), |it| vec![it]);
+                if named.is_empty() {
+                    return Err(none(format!("{name:?}")));
+                }
+                indices.extend(named);
+            }
             indices.sort_unstable();
             indices.dedup();
             Ok(ranges_of(indices))

@@ -167,6 +167,12 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
             Code::NotHere,
             format!("{name} is not on this node; it was released, and may be gone from all"),
         ),
+        (Unreadable::Absent, None)
+            if node.producer(name).is_none()
+                && let outputs @ [_, ..] = &node.outputs(name)[..] =>
+        {
+            invalid(format!("{name} {}; name one of those", view::has_outputs(outputs)))
+        }
         (Unreadable::Absent, None) => refuse(Code::NotHere, format!("{name} is not on this node")),
         (Unreadable::Absent, Some(hash)) => {
             refuse(Code::NotHere, format!("this node has no copy of {name} with the hash {hash}"))

@@ -114,6 +114,10 @@ pub fn cause_of_failure(cause: Cause) -> Option<&'static str> {
     }
 }
 
+pub fn has_outputs(outputs: &[String]) -> String {
+    format!("is a task whose results are {}", model::words::list(outputs))
+}
+
 pub fn built_on(input: &str) -> String {
     format!("it was built on {input}, which is flagged")
 }
@@ -194,6 +198,7 @@ pub fn stage(state: TaskState) -> Stage {
 }
 
 pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
+    let block = node.plan(report.id.plan).map(|plan| plan.block(report.id.index));
     model::Task {
         plan: report.id.plan.to_string(),
         index: report.id.index,
@@ -213,6 +218,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         lost: node.lost_result(report.id).is_some(),
         cancelled: report.cancelled,
         overridden: report.overridden,
+        on_request: block.is_some_and(|block| block.is_on_request()),
     }
 }
 

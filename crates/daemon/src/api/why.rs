@@ -35,6 +35,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let pinned_on = node.pinned_on(&name);
         let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
         let lost_with = node.lost_with(&name);
+        let outputs = node.outputs(&name);
         let predicate = match (&task, &datasets[..]) {
             _ if let Some(input) = &lost_input => {
                 format!("is stuck, because {input} is lost: no node has a copy; put it again")
@@ -48,6 +49,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 let released = if node.is_released(&name) { " and released" } else { "" };
                 format!("is {state}{released}, and {}", about_copy(node, dataset))
             }
+            (None, []) if !outputs.is_empty() => view::has_outputs(&outputs),
             (None, []) => about_absent(node, &name).or_else(only_pinned).ok_or_else(|| {
                 let message =
                     format!("this node has no dataset {name:?}, and none of its plans mentions it");
@@ -74,6 +76,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             sentence: format!("{name} {predicate}{absence}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
+            outputs,
             lacking: lacking as u32,
             lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
             stuck_behind: behind.map(|(name, _)| name).or(lost_input),
@@ -334,6 +337,9 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
         return Some("was released, and may be gone from all nodes".to_owned());
     }
     Some(match node.trail(name)? {
+        Trail::Result { destinations, .. } if destinations.is_empty() => {
+            "its bytes are on other nodes, and are sent only on request, as by `corvid get`".into()
+        }
         Trail::Result { destinations, .. } => {
             let destinations = list(destinations.into_iter().map(|id| who(node, id)));
             format!("its bytes are on other nodes; results are sent to {destinations}")

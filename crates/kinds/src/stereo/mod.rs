@@ -15,6 +15,7 @@ use crate::mesh::Mesh;
 
 /// A triangle whose corners differ in depth by more than this share spans a gap, not a surface.
 const DEPTH_JUMP: f32 = 0.1;
+const PREVIEW_WIDTH: u32 = 64;
 
 /// Turns a rectified stereo pair into an OBJ mesh in world coordinates.
 #[derive(clap::Args)]
@@ -30,6 +31,12 @@ pub struct Args {
     /// Where to write the mesh.
     #[arg(long)]
     out: PathBuf,
+    /// Where to write a second mesh, with half the step.
+    #[arg(long)]
+    fine: Option<PathBuf>,
+    /// Where to write a small PNG of the left image, in which all that got no depth is dimmed.
+    #[arg(long)]
+    preview: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -50,8 +57,16 @@ impl Args {
         let image =
             |path: &Path| files::read(path, image::load_from_memory).map(|it| it.to_luma8());
         let camera = files::read(&self.camera, |json| serde_json::from_slice(json))?;
-        let mesh = reconstruct(&image(&self.left)?, &image(&self.right)?, &camera, self.options)?;
-        files::write(&self.out, mesh.to_string())
+        let left = image(&self.left)?;
+        let disparities = measure(&left, &image(&self.right)?, &camera, self.options)?;
+        let mesh = |step| triangulate(&disparities, &camera, Options { step, ..self.options });
+        if let Some(path) = &self.preview {
+            files::write(path, files::png(preview(left, &disparities)))?;
+        }
+        if let Some(path) = &self.fine {
+            files::write(path, mesh(self.options.step.div_ceil(2)).to_string())?;
+        }
+        files::write(&self.out, mesh(self.options.step).to_string())
     }
 }
 
@@ -61,12 +76,30 @@ pub fn reconstruct(
     camera: &Camera,
     options: Options,
 ) -> Result<Mesh> {
+    Ok(triangulate(&measure(left, right, camera, options)?, camera, options))
+}
+
+fn measure(
+    left: &GrayImage,
+    right: &GrayImage,
+    camera: &Camera,
+    options: Options,
+) -> Result<Disparities> {
     let sizes = [left.dimensions(), right.dimensions()];
     ensure!(sizes[0] == sizes[1], "the two images differ in size: {sizes:?}");
     ensure!(camera.focal_px > 0.0, "the camera's focal_px must be above 0");
     ensure!(camera.baseline_m > 0.0, "the camera's baseline_m must be above 0");
-    let disparities = matching::semi_global(left, right, options.disparities.into());
-    Ok(triangulate(&disparities, camera, options))
+    Ok(matching::semi_global(left, right, options.disparities.into()))
+}
+
+fn preview(mut left: GrayImage, disparities: &Disparities) -> GrayImage {
+    for (pixel, disparity) in left.iter_mut().zip(disparities.rows().flatten()) {
+        if disparity.is_none() {
+            *pixel /= 3;
+        }
+    }
+    let height = (left.height() * PREVIEW_WIDTH).div_ceil(left.width());
+    image::imageops::thumbnail(&left, PREVIEW_WIDTH, height)
 }
 
 fn triangulate(disparities: &Disparities, camera: &Camera, options: Options) -> Mesh {

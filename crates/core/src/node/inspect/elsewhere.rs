@@ -7,6 +7,7 @@ use super::{Firmness, Inspector, Stage};
 use crate::ids::{NameKey, NodeId, PackId, RunId, TaskId};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
+use crate::plan::Plan;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trail {
@@ -28,6 +29,21 @@ impl Inspector<'_> {
         destinations.dedup();
         let maker = self.best_run(task).map(|(run, _)| run.start.node);
         Some(Trail::Result { stage: self.stage(task), maker, destinations })
+    }
+
+    /// The names of all outputs of the task with several that has this name, or that makes it.
+    pub fn outputs(&self, name: &str) -> Vec<String> {
+        let plans = &self.node.plans;
+        let names =
+            |plan: &Plan, tasks: Vec<u32>| Vec::from_iter(tasks.iter().map(|&it| plan.name(it)));
+        if let Some(task) = self.producer(name) {
+            let plan = &plans[&task.plan].plan;
+            let output = plan.block(task.index).output();
+            return output.map_or_else(Vec::new, |_| names(plan, plan.outputs_with(task.index)));
+        }
+        let makers = plans.makers_under([format!("{name}/").as_bytes()]).into_iter();
+        let mut found = makers.map(|id| &plans[&id].plan).map(|it| names(it, it.outputs_of(name)));
+        found.find(|outputs| !outputs.is_empty()).unwrap_or_default()
     }
 
     /// For raw data that was put here and has left: the start of its hash, and its keepers, if it is
