@@ -93,6 +93,7 @@ class Manual(unittest.TestCase):
         printed = follow("quickstart.md", "planning.md", "tasks.md")
         for expected in [
             "\n4\n15\n31\n",
+            "is an edition with",
             "accepted results in results",
             "unexpected argument '--slop'",
             "which is withdrawn (bad build)",

@@ -82,6 +82,21 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(large["on_request"])
         self.assertEqual(self.node.cancel("two", ["two/ridge"])["tasks"], 2)
 
+    def test_the_best_is_an_edition_until_the_full_result_comes(self):
+        task = {**example.PLAN["tasks"][0], "name": "all", "each": {}, "gather": True}
+        self.node.submit({"name": "all", "tasks": [{**task, "inputs": ["bit/{1,2}"]}]})
+        with self.assertRaises(TimeoutError):
+            self.node.get("all", best=True, timeout=0)
+        self.node.put("bit/1", b"1\n")
+        made = self.node.make_edition("all")
+        got = self.node.get("all", best=True, timeout=60)
+        self.assertEqual((got.data, got.edition["lacks"]), (b"1\n", ["bit/2"]))
+        self.assertEqual(self.node.editions("all")["answer"]["best"], made["name"])
+        self.node.put("bit/2", b"2\n")
+        self.node.wait("all", timeout=60)
+        got = self.node.get("all", best=True)
+        self.assertEqual((got.data, got.edition), (b"1\n2\n", None))
+
     def test_taking_over_a_plan_of_this_node_changes_nothing(self):
         task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}
         self.node.submit({"name": "mine", "tasks": [task]})

@@ -17,6 +17,8 @@ from corvid.model import (
     Checked,
     Content,
     Dataset,
+    Edition,
+    Editions,
     FeedEvent,
     Measured,
     Ordered,
@@ -139,13 +141,17 @@ class Client:
         hash: str | None = None,
         provisional: bool = False,
         priority: int | None = None,
+        best: bool = False,
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node.
 
         With `provisional`, the node's own run will do though a second has yet to confirm it,
         or it is not yet compared with the accepted one. A `priority` of 0 to 9 orders the fetch
-        on every link, and makes it stand for a week.
+        on every link, and makes it stand for a week. With `best`, the fullest edition will do
+        while there is no full result, and the answer's `edition` says what it lacks.
         """
+        edition = self._best_edition(name, timeout, priority) if best else None
+        name = edition["name"] if edition else name
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
         if provisional:
             query["provisional"] = True
@@ -169,7 +175,17 @@ class Client:
             tree=headers["corvid-tree"] == "true",
             withdrawn=headers["corvid-withdrawn"] == "true",
             flagged=headers.get("corvid-flagged") == "true",
+            edition=edition,
         )
+
+    def editions(self, name: str) -> View[Editions]:
+        """What has been made of a gather's inputs so far, the fullest first."""
+        query = {"name": name, "stale": self._stale}
+        return cast(View[Editions], self.call("GET", "editions", query))
+
+    def make_edition(self, name: str) -> Edition:
+        """Runs a gather now, on those of its inputs that are final and on this node."""
+        return cast(Edition, self.call("POST", "editions", {"name": name}))
 
     def datasets(
         self, prefix: str = "", attributes: Mapping[str, str] | None = None
@@ -417,6 +433,27 @@ class Client:
         if timeout is not None:
             hurried._deadline = time.monotonic() + timeout
         return hurried
+
+    def _best_edition(
+        self, name: str, timeout: float | None, priority: int | None
+    ) -> Edition | None:
+        """Takes a lesser one only when the time is up. `None` means the full result."""
+        node, query = self._within(timeout), {"name": name, "stale": self._stale}
+        known = Editions(editions=[], next_in_s=None, best=None, best_here=None)
+        try:
+            for _ in _attempts(timeout, f"neither {name} nor an edition has come"):
+                if view := node._unless_catching_up("GET", "editions", query):
+                    known = view["answer"]
+                if known["best"] and known["best"] == known["best_here"]:
+                    break
+                wanted = {"names": [known["best"] or name], "priority": priority}
+                node.call("POST", "data/fetch", body=wanted)
+        except TimeoutError:
+            if not known["best_here"]:
+                raise
+        return {it["name"]: it for it in known["editions"]}.get(
+            known["best_here"] or ""
+        )
 
     def _send_plan(self, path: str, plan: Mapping[str, Any] | str | Path) -> Any:
         if isinstance(plan, Mapping):

@@ -219,6 +219,7 @@ class Task(TypedDict):
     lost: bool
     cancelled: bool
     overridden: bool
+    gather: bool
     on_request: bool
 
 
@@ -278,6 +279,24 @@ class Why(TypedDict):
     lost_with: str | None
 
 
+class Edition(TypedDict):
+    name: str
+    plan: str
+    state: TaskState
+    as_of_s: float
+    has: int
+    lacking: int
+    lacks: list[str]
+    text: str
+
+
+class Editions(TypedDict):
+    editions: list[Edition]
+    next_in_s: float | None
+    best: str | None
+    best_here: str | None
+
+
 class FeedEvent(TypedDict):
     kind: Literal["final", "delivered"]
     plan: str
@@ -298,6 +317,7 @@ class Content:
     tree: bool
     withdrawn: bool
     flagged: bool
+    edition: Edition | None = None
 
 
 class Sealed(TypedDict):

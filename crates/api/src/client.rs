@@ -170,6 +170,14 @@ impl Client {
         json(self.request(Method::POST, &["redo"]).query(&query).json(redo)).await
     }
 
+    pub async fn editions(&self, query: &NameQuery) -> Result<View<Editions>> {
+        self.ask(&["editions"], query).await
+    }
+
+    pub async fn make_edition(&self, query: &NameQuery) -> Result<Edition> {
+        json(self.request(Method::POST, &["editions"]).query(query)).await
+    }
+
     pub async fn take_over(&self, plan: &str) -> Result<TakenOver> {
         let query = OrderQuery { plan: plan.to_owned() };
         json(self.request(Method::POST, &["takeovers"]).query(&query)).await

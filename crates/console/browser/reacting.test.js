@@ -29,3 +29,19 @@ browserTest("a task's outputs lead to each other", async (rig) => {
   await follow(page, "mesh/cloud");
   await sees(page, "mesh/cloud is accepted");
 });
+
+browserTest("a waiting gather gives an edition at a click", async (rig) => {
+  const [home, [{ address }]] = await fleet(rig, 3, 3);
+  const plan = planFile(rig, { name: "map", inputs: ["raw/{1..3}"], gather: true });
+  rig.corvid("submit", plan, "--node", home);
+  rig.corvid("put", "raw/1", rig.file("frame", "one"), "--node", home);
+  const page = await rig.open(address);
+  await follow(page, "sol");
+  await follow(page, "map");
+  await page.getByRole("button", { name: "Make one now" }).click();
+  const row = page.getByRole("row", { name: /^map@.* accepted 1 of 3 .* raw\/2 and raw\/3/ });
+  await row.waitFor();
+  await sees(page, "it has 1 edition", "editions");
+  await row.getByRole("link").click();
+  await sees(page, /map@\w+ is accepted/);
+});

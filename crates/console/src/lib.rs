@@ -23,6 +23,7 @@ macro_rules! modules {
 /// declare the same name, and no import renames one.
 const MODULES: &[(&str, &str)] = &modules![
     "dom.js",
+    "editions.js",
     "words.js",
     "route.js",
     "live.js",

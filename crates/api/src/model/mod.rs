@@ -2,6 +2,7 @@
 
 mod data;
 mod decrees;
+mod editions;
 mod fleet;
 mod history;
 mod outlook;
@@ -12,6 +13,7 @@ mod views;
 
 pub use data::*;
 pub use decrees::*;
+pub use editions::*;
 pub use fleet::*;
 pub use history::*;
 pub use outlook::*;

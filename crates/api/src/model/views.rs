@@ -338,6 +338,9 @@ pub struct Task {
     /// A cancel has no effect, because a retry was given that its node had not heard of.
     #[serde(default)]
     pub overridden: bool,
+    /// It can run without some inputs, and so can have editions.
+    #[serde(default)]
+    pub gather: bool,
     /// Its result is saved, but goes home only when it is asked for.
     #[serde(default)]
     pub on_request: bool,

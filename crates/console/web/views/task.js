@@ -1,6 +1,7 @@
 // One name: why it stands as it does, its bytes, where they came from, and its failed runs.
 
 import { h } from "../dom.js";
+import { editionsCard } from "../editions.js";
 import { orderButton } from "../orders.js";
 import { downloadButton, preview } from "../output.js";
 import {
@@ -30,7 +31,7 @@ export async function taskView(source, { name, plan, logs: wanted }) {
   const isForeign = (dataset) => task && !dataset.plans.includes(task.plan);
   const hidesForeign = plan && !hasResult(task);
   const datasets = why.datasets.filter((dataset) => !(hidesForeign && isForeign(dataset)));
-  const [outputs, lineage, logs] = await Promise.all([
+  const [outputs, lineage, logs, editions] = await Promise.all([
     Promise.all(datasets.map((dataset) => outputCard(source, dataset, isForeign(dataset)))),
     source.live &&
       !why.isOfAnother &&
@@ -40,6 +41,7 @@ export async function taskView(source, { name, plan, logs: wanted }) {
         () => null,
       ),
     task && source.live && !why.isOfAnother && logCards(source, name, wanted === "all"),
+    task && source.live && editionsCard(source, task),
   ]);
   const choose = async (action) => ({
     ...(await selectFor(source, { plan: task.plan, name }, action)),
@@ -62,6 +64,7 @@ export async function taskView(source, { name, plan, logs: wanted }) {
       "div.split",
       h(
         "div",
+        editions,
         why.lacking > 0 && lacksCard(why),
         outputs,
         source.live && !datasets.length && !isSeveral && absentCard(source, name, why),

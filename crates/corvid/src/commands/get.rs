@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use corvid_api::{
-    Client, Code, Content, DatasetsQuery, Error, GetQuery, Origin, Page, ReadOutcome, ReadRequest,
-    State, Task, TaskState, TasksQuery, ViewQuery, limits, words,
+    Client, Code, Content, DatasetsQuery, Edition, Error, GetQuery, NameQuery, Origin, Page,
+    ReadOutcome, ReadRequest, State, Task, TaskState, TasksQuery, ViewQuery, limits, words,
 };
 use corvid_core::plan::INTO_FOLDER;
 use corvid_core::time::Millis;
@@ -25,6 +25,7 @@ use crate::planner::{self, Connection, Freshness};
   corvid get hazard/sol-3/rover-7/0 -o hazard.png
   corvid get mesh/rover-7/0//lod/1.obj -o 1.obj
   corvid get notes/sol-3 | less
+  corvid get map/sol-3 --best -o map.png
   corvid get --plan sol-3 --prefix hazard/ -o results/
   corvid get --prefix raw/rover-7/sol-3/ -o frames/
   corvid get raw/rover-9/sol-1/4 -o frame --timeout 6h")]
@@ -45,6 +46,9 @@ pub struct Args {
     /// With a name: this node's run, though it has yet to be confirmed, or compared with the accepted one
     #[arg(long)]
     provisional: bool,
+    /// Read the full result if there is one, or else its fullest edition, and say what that lacks
+    #[arg(long, conflicts_with_all = ["plan", "prefix", "hash"])]
+    best: bool,
     /// Choose one side of a flagged name, by its hash or the start of it
     #[arg(long, conflicts_with_all = ["plan", "prefix"])]
     hash: Option<String>,
@@ -91,7 +95,21 @@ impl Args {
     }
 }
 
+#[derive(Serialize)]
+struct Receipt<'a> {
+    #[serde(flatten)]
+    content: &'a Content,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    edition: Option<&'a Edition>,
+}
+
 async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
+    let query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
+    let edition = match args.best {
+        true => download::best_edition(client, output, &query, args.timeout, args.priority).await?,
+        false => None,
+    };
+    let name = edition.as_ref().map_or(name, |edition| &edition.name);
     let download =
         match download::open(client, &args.query(name), args.timeout, args.priority).await {
             Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
@@ -128,8 +146,12 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
             drafts.publish()?;
             drafts::sync(path)?;
             let (size, state) = (show_size(content.size), content.state.as_str());
-            output.show(&content, |text| text.row([name, &size, state]))?;
+            let receipt = Receipt { content: &content, edition: edition.as_ref() };
+            output.show(&receipt, |text| text.row([name, &size, state]))?;
         }
+    }
+    if let Some(edition) = &edition {
+        output.note(format!("{name} is an edition with {}.", edition.text));
     }
     if content.provisional {
         output.note(format!("{name} is provisional: these bytes are not accepted."));

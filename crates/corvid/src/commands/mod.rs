@@ -17,6 +17,7 @@ mod completions;
 mod console;
 #[cfg(feature = "tools")]
 mod demo;
+mod edition;
 #[cfg(feature = "tools")]
 mod emulate;
 mod flags;
@@ -116,6 +117,7 @@ commands! {
     Amend => amend,
     Withdraw => withdraw,
     Redo => redo,
+    Edition => edition,
     Takeover => takeover,
 
     // Data.

@@ -4,10 +4,10 @@ use std::io::{self, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
-use corvid_api::{Client, Code, Content, Download, Error, GetQuery};
+use corvid_api::{Client, Code, Content, Download, Edition, Error, GetQuery, NameQuery, Problem};
 use corvid_core::time::Millis;
 
-use super::output;
+use super::output::{self, Output};
 use super::patience::Patience;
 use crate::exit::Exit;
 
@@ -37,6 +37,44 @@ pub async fn open(
             opened => return opened,
         }
     }
+}
+
+/// Waits for the full result or else the fullest edition, and takes a lesser one when the time is up.
+/// Gives `None` for the full result.
+pub async fn best_edition(
+    client: &Client,
+    output: Output,
+    query: &NameQuery,
+    timeout: Millis,
+    priority: Option<u8>,
+) -> Result<Option<Edition>, Error> {
+    let (mut patience, mut waiting) = (Patience::new(Some(timeout)), None);
+    let editions = loop {
+        let editions = match client.editions(query).await {
+            Err(error) if error.code() == Some(Code::CatchingUp) && patience.pause().await => {
+                continue;
+            }
+            view => view?.answer,
+        };
+        if editions.best.is_some() && editions.best == editions.best_here {
+            break editions;
+        }
+        let wanted = editions.best.as_ref().unwrap_or(&query.name);
+        client.fetch_at(vec![wanted.clone()], priority).await?;
+        waiting.get_or_insert_with(|| output::spinner(format!("waiting for {wanted}")));
+        if !patience.pause().await {
+            break editions;
+        }
+    };
+    drop(waiting);
+    let Some(name) = editions.best_here.clone() else {
+        let message = format!("neither {} nor an edition of it is on this node yet", query.name);
+        return Err(Problem::new(Code::NotHere, message).into());
+    };
+    if let Some(better) = editions.best.as_ref().filter(|&best| *best != name) {
+        output.note(format!("{better} is fuller or newer, and has yet to reach this node."));
+    }
+    Ok(editions.named(&name))
 }
 
 /// Copies a download to `sink`, and fails if its bytes do not have the hash that was announced.

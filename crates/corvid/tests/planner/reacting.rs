@@ -1,5 +1,6 @@
 //! Plans that react to what has come, and to what was found.
 
+mod editions;
 mod outputs;
 
 use corvid_harness::Links;
@@ -49,6 +50,18 @@ impl Basin {
             self.until(node.name(), &format!("tasks {name}"), has_them);
         }
         submitted
+    }
+
+    /// Cuts these nodes off from all others, or heals that cut.
+    fn set_apart(&self, side: &[&str], is_cut: bool) {
+        for other in self.fleet.nodes().iter().filter(|node| !side.contains(&node.name())) {
+            for node in side {
+                match is_cut {
+                    true => self.fleet.cut(node, other.name()),
+                    false => self.fleet.heal(node, other.name()),
+                }
+            }
+        }
     }
 
     /// How many datasets on the node have names that end so.

@@ -8,6 +8,7 @@ mod console;
 mod datasets;
 mod decrees;
 mod door;
+mod editions;
 mod extract;
 mod feed;
 mod fleet;
@@ -166,6 +167,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(orders::order))
         .routes(routes!(outlook::preview_orders))
         .routes(routes!(orders::redo))
+        .routes(routes!(editions::editions, editions::make_edition))
         .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))
         .routes(routes!(usage::preview_release))

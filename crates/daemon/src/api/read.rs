@@ -124,7 +124,11 @@ fn note_read(handle: &Handle, node: &Inspector, name: &str) {
 }
 
 /// Decides whether this reader may have the dataset.
-fn admit(node: &Inspector, query: &GetQuery, takes_unconfirmed: bool) -> Result<(Content, Extent)> {
+pub fn admit(
+    node: &Inspector,
+    query: &GetQuery,
+    takes_unconfirmed: bool,
+) -> Result<(Content, Extent)> {
     let chosen = choose(node, &query.name, query.hash.as_deref()).or_else(|refused| {
         let may_settle = query.provisional && query.hash.is_none();
         may_settle.then(|| node.choose_provisional(&query.name).ok()).flatten().ok_or(refused)

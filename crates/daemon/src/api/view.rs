@@ -218,6 +218,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         lost: node.lost_result(report.id).is_some(),
         cancelled: report.cancelled,
         overridden: report.overridden,
+        gather: block.is_some_and(|block| block.gather),
         on_request: block.is_some_and(|block| block.is_on_request()),
     }
 }

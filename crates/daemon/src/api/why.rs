@@ -72,8 +72,9 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_)).then_some(cause)
             })
             .map_or(String::new(), |cause| format!("; {cause}"));
+        let editions = waiting.map_or(String::new(), |_| super::editions::remark(node, &name));
         Ok(Why {
-            sentence: format!("{name} {predicate}{absence}{pins}."),
+            sentence: format!("{name} {predicate}{absence}{editions}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             outputs,

@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 pub use self::catalog::{Catalog, Filter};
 pub use self::datasets::{Dataset, Firmness};
-pub use self::editions::EditionReport;
+pub use self::editions::{EditionList, EditionReport};
 pub use self::elsewhere::Trail;
 pub use self::expectations::{Expectation, Inquiry, Outlook};
 pub use self::flags::{Side, flagged_names};

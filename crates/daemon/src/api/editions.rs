@@ -1,0 +1,124 @@
+//! Listing and making the editions of a result.
+
+use std::collections::{BTreeSet, HashSet};
+
+use axum::Json;
+use axum::extract::State;
+use corvid_api::{Code, Edition, Editions, GetQuery, NameQuery, View, words};
+use corvid_core::io::Reply;
+use corvid_core::node::inspect::{EditionReport, Inspector, Stage};
+
+use super::extract::{self, Query};
+use super::refusal::{Result, invalid, refuse};
+use super::view::{self, Answer};
+use super::{Api, read};
+
+const LACKS_LISTED: usize = 1000;
+const LACKS_NAMED: usize = 6;
+
+/// List a result's editions, and tell which to read
+#[utoipa::path(get, path = "/v1/editions", params(NameQuery), responses((status = 200, body = View<Editions>)))]
+pub async fn editions(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<Editions> {
+    api.editions(query).await
+}
+
+/// Make an edition of a gather now, from the final inputs on this node
+///
+/// If a known edition has as much, the answer is that one.
+#[utoipa::path(post, path = "/v1/editions", params(NameQuery), responses((status = 200, body = Edition)))]
+pub async fn make_edition(
+    State(api): State<Api>,
+    Query(NameQuery { name, .. }): Query<NameQuery>,
+) -> Result<Json<Edition>> {
+    let query = NameQuery { name: name.clone(), stale: true };
+    let task = api.inspect(move |node| {
+        let unknown = || refuse(Code::Unknown, format!("this node knows no task {name:?}"));
+        node.producer(&name).ok_or_else(unknown)
+    });
+    let task = task.await??;
+    let tasks = Vec::from_iter(std::iter::once(task.index..task.index + 1));
+    let made =
+        api.handle.change(move |node, now| node.make_edition(now, task.plan, &tasks)).await??;
+    let Reply::Submitted { plan, .. } = made else {
+        unreachable!("an edition is answered with its plan");
+    };
+    let editions = api.editions(query).await?.0.answer.editions;
+    let edition = editions.into_iter().find(|edition| edition.plan == plan.to_string());
+    // The gathers that it reads may have had enough for editions of their own.
+    edition.map(Json).ok_or_else(|| invalid("too few of the task's inputs are on this node"))
+}
+
+impl Api {
+    async fn editions(&self, NameQuery { name, stale }: NameQuery) -> Answer<Editions> {
+        extract::check_names(std::slice::from_ref(&name))?;
+        let full = name.clone();
+        let take = move |node: &Inspector| Ok(node.edition_list(&full));
+        let mut reports = self.study(stale, take, |list, _| list.reports()).await?.answer;
+        let lacked = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.lacks));
+        let if_void = |node: &Inspector, name: String| node.is_void(&name).then_some(name);
+        let voids = self.rows(stale, lacked.into_iter().cloned().collect(), if_void).await?;
+        let voids: HashSet<String> = voids.answer.into_iter().collect();
+        for report in &mut reports {
+            report.lacks.retain(|name| !voids.contains(name));
+        }
+        self.view(stale, move |node| {
+            let (best, best_here) = choose(node, &name, &reports);
+            let next_in_s = node.next_edition(&name).map(|at| view::seconds_until(node, at));
+            let editions = reports.into_iter().map(|report| describe(node, report)).collect();
+            Ok(Editions { editions, next_in_s, best, best_here })
+        })
+        .await
+    }
+}
+
+/// The best dataset for the name, and the best that is here.
+fn choose(
+    node: &Inspector,
+    name: &str,
+    reports: &[EditionReport],
+) -> (Option<String>, Option<String>) {
+    let refusal = |name: &str| {
+        let query = GetQuery { stale: true, ..GetQuery::named(name) };
+        read::admit(node, &query, false).err().map(|refused| refused.0.code)
+    };
+    // A reader of a withdrawn or flagged result must be told so, and not be given an older one.
+    if refusal(name) != Some(Code::NotHere) {
+        return (Some(name.into()), Some(name.into()));
+    }
+    let is_made = node.producer(name).is_some_and(|task| node.best_run(task).is_some());
+    let mut best = is_made.then(|| name.to_owned());
+    for EditionReport { name, task, stage, .. } in reports {
+        let may_come = (stage.is_on_its_way() || *stage == Stage::Accepted)
+            && node.withdrawal(*task).is_none();
+        match refusal(name) {
+            None => return (best.or(Some(name.clone())), Some(name.clone())),
+            Some(Code::NotHere) if may_come && best.is_none() => best = Some(name.clone()),
+            Some(_) => {}
+        }
+    }
+    (best, None)
+}
+
+fn describe(node: &Inspector, report: EditionReport) -> Edition {
+    let EditionReport { name, task, as_of, stage, has, mut lacks } = report;
+    let (lacking, age) = (lacks.len() as u32, words::span(view::seconds_until(node, as_of)));
+    let mut text = format!("{has} of {}, as of {age} ago", words::count(has + lacking, "input"));
+    if lacking > 0 {
+        text += &format!("; it lacks {}", words::some_of(lacks.iter(), LACKS_NAMED));
+    }
+    lacks.truncate(LACKS_LISTED);
+    let (plan, state) = (task.plan.to_string(), view::task_state(stage));
+    Edition { name, plan, state, as_of_s: view::seconds(as_of), has, lacking, lacks, text }
+}
+
+/// What `why` adds for a task that has no result yet.
+pub fn remark(node: &Inspector, name: &str) -> String {
+    let mut text = String::new();
+    if let count @ 1.. = node.edition_list(name).count() {
+        text += &format!("; it has {}, for `get --best`", words::count(count, "edition"));
+    }
+    if let Some(at) = node.next_edition(name) {
+        text += &format!("; its next edition is in {}", words::span(view::seconds_until(node, at)));
+    }
+    text
+}
