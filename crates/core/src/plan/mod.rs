@@ -226,6 +226,8 @@ pub struct Plan {
     ends: OnceLock<Box<[u32]>>,
     /// What the other repeats of a standing plan read, made on first use.
     later: OnceLock<Box<LaterInputs>>,
+    /// What its processes call their several outputs, made on first use.
+    output_names: OnceLock<BTreeSet<String>>,
 }
 
 impl Plan {
@@ -246,7 +248,7 @@ impl Plan {
             block.inputs.iter().zip(0..).map(move |((_, input), slot)| (input, (k, slot)))
         }));
         let nodes = fleet.ids().map(|id| (fleet.node(id).name.clone(), id)).collect();
-        let (needs, table, outlines, ends, later) = Default::default();
+        let (needs, table, outlines, ends, later, output_names) = Default::default();
         let mut plan = Self {
             def,
             blocks,
@@ -259,6 +261,7 @@ impl Plan {
             outlines,
             ends,
             later,
+            output_names,
         };
         plan.needs = Needs::find(&plan)?;
         plan.spread_urgency();

@@ -69,10 +69,12 @@ impl Plan {
 
     /// The outputs of the task that was written with this name. Empty if there is none with several.
     pub fn outputs_of(&self, process: &str) -> Vec<u32> {
-        let first = self.output_under(&format!("{process}/")).and_then(|name| {
-            let task = self.producer(&name)?;
-            (self.block(task).output()?.split(&name)?.0 == process).then_some(task)
+        let names = self.output_names.get_or_init(|| {
+            let outputs = self.blocks.iter().filter_map(Block::output);
+            outputs.filter_map(|it| it.names.get(usize::from(it.own)).cloned()).collect()
         });
+        let mut tasks = names.iter().filter_map(|name| self.producer(&format!("{process}/{name}")));
+        let first = tasks.find(|&task| self.block(task).output().is_some());
         first.map_or_else(Vec::new, |task| self.outputs_with(task))
     }
 

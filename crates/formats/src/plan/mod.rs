@@ -224,6 +224,8 @@ struct Blocks {
     /// As in [`Origins`].
     written: Vec<usize>,
     has_each: bool,
+    /// How many blocks there would be if no variable split any.
+    unsplit: usize,
     repeat: Option<Repeat>,
     start: Start,
     keys: PlanKeys,
@@ -266,8 +268,9 @@ impl Blocks {
         let key = (block.kind.clone(), block.near.clone());
         self.groups.push(*self.firsts.entry(key).or_insert(position));
         self.has_each |= !block.each.0.is_empty();
+        self.unsplit += block.outputs.as_ref().map_or(1, |outputs| outputs.0.len());
         block.define(fleet, self.repeat.as_ref(), self.start, &mut self.draft)?;
-        if self.draft.block_count() > position + MAX_REPEATS {
+        if self.draft.block_count() >= self.unsplit + MAX_REPEATS {
             let cause = format!("the plan splits into more than {MAX_REPEATS} further blocks");
             return Err(Flaw::at("each", cause));
         }

@@ -78,3 +78,10 @@ fn a_flawed_output_is_refused_with_its_line() {
         "p.toml:15: inputs: the input \"mesh/1\" is a task",
     );
 }
+
+#[test]
+fn outputs_do_not_count_as_blocks_that_variables_have_split() {
+    let outputs = Vec::from_iter((0..16).map(|k| format!("outputs.o{k} = {{ size = '1 kB' }}\n")));
+    let rows = String::from_iter((0..6700).map(|i| block(&format!("m/{i}"), &outputs.concat())));
+    assert_eq!(read("p.toml", &format!("name = 'p'\n{rows}")).unwrap().task_count(), 107_200);
+}
