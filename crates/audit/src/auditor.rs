@@ -141,6 +141,7 @@ impl Auditor {
                 self.tasks.submitted(at, node, submission, plan);
                 self.replay_early_mints();
             }
+            Evidence::Derived { plan, bytes } => self.derived(at, node, plan, &bytes),
             Evidence::Foresaw { submission, foreseen } => {
                 _ = self.outlooks.insert(submission, foreseen)
             }

@@ -58,6 +58,11 @@ impl Homes {
         homes
     }
 
+    pub fn add_plan(&mut self) {
+        self.spares.push(Vec::new());
+        self.finished_at.push(None);
+    }
+
     pub fn is_destroyed(&self, node: NodeId) -> bool {
         self.destroyed.contains(&node)
     }
@@ -176,7 +181,7 @@ impl Auditor {
         let Some(next) = next else { return };
         submitted.home = next.node;
         if let Some(scenario) = scenario {
-            let plans = self.tasks.plans.iter().zip(finished_at);
+            let plans = self.tasks.plans.iter().zip(finished_at).take(scenario.submissions.len());
             let homes = plans.map(|(plan, finished_at)| finished_at.unwrap_or(plan.home)).collect();
             self.ceiling = Ceiling::at(scenario, homes, false);
         }

@@ -28,6 +28,7 @@ mod score;
 mod seals;
 mod tasks;
 
+pub use crate::checks::derived::Derived;
 pub use auditor::Auditor;
 pub use clock::Clock;
 pub use report::Report;

@@ -57,7 +57,7 @@ impl Auditor {
         let Self { tasks, copies, accepted, answers, findings, disk_losses, .. } = self;
         findings.scene = (self.end, None);
         self.agreement.finish(findings);
-        tasks.in_dependency_order(|task, inputs| {
+        tasks.with_all_behind(tasks.with_derived(), |task, inputs| {
             accepted.finish(task, self.end, copies, tasks, findings);
             answers.judge(task, inputs, tasks, disk_losses, accepted, findings);
             if tasks.seals.is_empty() || !answers.may_lack_an_input(task) {
@@ -89,7 +89,9 @@ impl Auditor {
                 report.by_priority.entry(self.tasks.priority(task)).or_default().tally += tally;
                 report.flagged += u64::from(self.accepted.is_flagged(task));
             }
-            all += of_plan;
+            if place < self.tasks.scenario_plans() {
+                all += of_plan;
+            }
             let mut key = plan.def().name.clone();
             for number in 2.. {
                 if !report.by_plan.contains_key(&key) {

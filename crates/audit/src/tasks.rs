@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::seals::{Seal, Seals};
 
-/// A task, by its plan's place among the scenario's submissions.
+/// A task, by its plan's place among the scenario's submissions, which the derived plans follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Task {
     pub plan: usize,
@@ -50,6 +50,8 @@ pub enum Source {
 #[derive(Debug, Default)]
 pub struct Tasks {
     pub plans: Vec<Submitted>,
+    /// The ids of the last of those, which are editions and revisions.
+    pub derived: Vec<PlanId>,
     pub raw: FxHashMap<NameKey, Raw>,
     pub cancelled: FxHashSet<Task>,
     pub seals: Seals,
@@ -119,6 +121,21 @@ impl Tasks {
         }
     }
 
+    pub fn add_derived(&mut self, at: Millis, node: NodeId, id: PlanId, plan: Arc<Plan>) {
+        let place = self.plans.len();
+        let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
+        self.outputs.extend((0..plan.task_count()).map(output));
+        // Whoever makes an edition is one of its homes.
+        let home = plan.def().home().filter(|_| plan.def().edition().is_none()).unwrap_or(node);
+        self.plans.push(Submitted { plan, submitter: node, home, at, is_made: true });
+        self.ids.insert(id, place);
+        self.derived.push(id);
+    }
+
+    pub fn scenario_plans(&self) -> usize {
+        self.plans.len() - self.derived.len()
+    }
+
     /// Learns the id of a later repeat, and tells whether that is news.
     pub fn repeated(&mut self, id: PlanId, standing: StandingId, number: u32) -> bool {
         let is_it =
@@ -155,7 +172,12 @@ impl Tasks {
         Some(Task { plan: plan as usize, index })
     }
 
+    /// Those of the scenario.
     pub fn all(&self) -> impl Iterator<Item = Task> {
+        self.with_derived().take_while(|task| task.plan < self.scenario_plans())
+    }
+
+    pub fn with_derived(&self) -> impl Iterator<Item = Task> {
         let counts = self.plans.iter().map(|known| known.plan.task_count()).enumerate();
         counts.flat_map(|(plan, count)| (0..count).map(move |index| Task { plan, index }))
     }
@@ -242,8 +264,15 @@ pub struct PerTask<T>(Vec<Vec<T>>);
 
 impl<T: Clone + Default> PerTask<T> {
     pub fn new(tasks: &Tasks) -> Self {
+        let mut values = Self(Vec::new());
+        values.grow(tasks);
+        values
+    }
+
+    /// Adds the tasks of the plans that have been derived since.
+    pub fn grow(&mut self, tasks: &Tasks) {
         let row = |known: &Submitted| vec![T::default(); known.plan.task_count() as usize];
-        Self(tasks.plans.iter().map(row).collect())
+        self.0.extend(tasks.plans[self.0.len()..].iter().map(row));
     }
 }
 

@@ -1,6 +1,7 @@
 //! A simulated fleet under audit, as tests and commands steer it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_audit::evidence::{Evidence, Question, Totals};
@@ -9,7 +10,7 @@ use corvid_core::Node;
 use corvid_core::fleet::Contact;
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::{Command, Refusal, Reply};
-use corvid_core::plan::DEFAULT_PRIORITY;
+use corvid_core::plan::{DEFAULT_PRIORITY, PlanDef};
 use corvid_core::time::{HOUR, Millis};
 use corvid_formats::scenario::{FaultKind, RawItem, Scenario};
 
@@ -192,6 +193,21 @@ impl Simulation {
     /// Gives a command to a node that is awake, and returns the reply without waiting for the disk.
     pub fn command(&mut self, id: NodeId, command: Command) -> Result<Reply, Refusal> {
         self.act(|world| world.command(id, command))
+    }
+
+    /// The same for a planner's order to make an edition of the gathers among these tasks.
+    pub fn make_edition(
+        &mut self,
+        id: NodeId,
+        plan: PlanId,
+        tasks: Range<u32>,
+    ) -> Result<Reply, Refusal> {
+        self.act(|world| world.call(id, |node, now| node.make_edition(now, plan, &[tasks])))
+    }
+
+    /// The same for a corrected file.
+    pub fn revise(&mut self, id: NodeId, plan: PlanId, file: PlanDef) -> Result<Reply, Refusal> {
+        self.act(|world| world.call(id, |node, now| node.revise(now, plan, file)))
     }
 
     /// An instrument offers a raw dataset to a node that is awake.

@@ -52,6 +52,10 @@ impl AcceptedCheck {
         }
     }
 
+    pub fn grow(&mut self, tasks: &Tasks) {
+        self.tasks.grow(tasks);
+    }
+
     pub fn learn(&mut self, task: Task, lineage: &Lineage, hash: Hash, pack: PackId) {
         let inputs = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, &lineage.inputs);
         self.tasks[task].stored.push(Stored { run: lineage.run, hash, pack, inputs });

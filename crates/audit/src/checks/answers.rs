@@ -55,6 +55,10 @@ impl AnswerCheck {
         }
     }
 
+    pub fn grow(&mut self, tasks: &Tasks) {
+        self.verdicts.grow(tasks);
+    }
+
     pub fn wrong_results(&mut self, at: Millis, node: NodeId, lasting: Millis) {
         let end = at.saturating_add(lasting).saturating_add(self.slack);
         self.spells.push((node, at.saturating_sub(self.slack)..end));

@@ -51,6 +51,10 @@ impl LeaseCheck {
         }
     }
 
+    pub fn grow(&mut self, tasks: &Tasks) {
+        self.tasks.grow(tasks);
+    }
+
     pub fn started(&mut self, at: Millis, start: StartId) {
         let ppm = self.drift_ppm.get(&start.node).copied().unwrap_or(0.0);
         self.clocks.insert(start, Clock::start(at, ppm));

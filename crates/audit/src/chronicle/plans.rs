@@ -18,7 +18,7 @@ const SAMPLES: usize = 200;
 
 impl Auditor {
     pub(super) fn plan_records(&self) -> Vec<PlanRecord> {
-        let plans = self.tasks.plans.len();
+        let plans = self.tasks.scenario_plans();
         let record = |plan| PlanRecord {
             status: self.status(plan),
             on_time: self.tasks_of(plan).filter(|&task| self.is_on_time(task)).count(),

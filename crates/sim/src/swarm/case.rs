@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::fleet::{BROKEN, FLAKY, Roster};
+use super::reactions::{self, Reaction};
 use super::weather::Weather;
 use super::whims;
 use super::work::Work;
@@ -51,7 +52,7 @@ pub const FIRST_SLEEPY_SEED: u64 = 2_500_000_000;
 pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
 /// Mailed seeds give plans a `start` only from this one on.
 const FIRST_TIMED_MAILED_SEED: u64 = 3_001_000_000;
-/// These wide seeds also have plans that react, as with tasks of several outputs.
+/// These wide seeds also have tasks with several outputs, editions and revisions.
 pub const REACTING_SEEDS: Range<u64> = 2_300_000_000..2_400_000_000;
 
 const HOSTILE_POST: Mishaps =
@@ -65,6 +66,7 @@ pub struct Case {
     pub files: Vec<(String, String)>,
     pub options: Options,
     pub whims: Vec<Whim>,
+    pub(super) reactions: Vec<Reaction>,
     /// The spans in which the faults so far must be repaired, and the nodes that are linked in each.
     pub(super) calms: Vec<(Range<Millis>, Vec<NodeId>)>,
     pub(super) healed_at: Millis,
@@ -253,6 +255,7 @@ impl Case {
         }
         if REACTING_SEEDS.contains(&seed) {
             outputs::add(dice, &mut work.plans);
+            reactions::add_editions(dice, &mut work.plans);
         }
         files.extend(work.plans);
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
@@ -266,6 +269,7 @@ impl Case {
         let mut case = Self {
             files,
             whims: Vec::new(),
+            reactions: Vec::new(),
             options: Options {
                 policy: policy.into(),
                 fsync: dice.pick(&[5, 50, 500]),
@@ -293,6 +297,9 @@ impl Case {
             let (unsure, cut) = (dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]), dice.pick(&[0.0, 0.2]));
             for name in roster.names.iter().filter(|_| dice.chance(unsure)) {
                 case.options.unsure.insert(name.clone(), cut);
+            }
+            if REACTING_SEEDS.contains(&seed) {
+                case.reactions = reactions::draw(dice, &scenario, spans.iter().map(|it| &it.0));
             }
         }
         case

@@ -9,6 +9,7 @@ mod dead_ends;
 mod fleet;
 mod pool;
 mod progress;
+mod reactions;
 mod record;
 mod terms;
 mod verbs;
@@ -70,14 +71,14 @@ impl Case {
         record.catch_up(&mut world);
         let mut dead_ends = DeadEnds::default();
         for (calm, linked) in &self.calms {
-            run_safely(&mut world, calm.start)?;
+            self.run_storms(&mut world, calm.start)?;
             // The next storm may strike in its first instant.
             run_linked(&mut world, calm.end - 1, linked, &mut dead_ends)?;
             progress::check_repair(&world).map_err(Failure::Unrepaired)?;
             check_terms(&world).map_err(Failure::Unrepaired)?;
             world.declare_repaired();
         }
-        run_safely(&mut world, self.healed_at)?;
+        self.run_storms(&mut world, self.healed_at)?;
         let mut until = self.healed_at;
         loop {
             until += HOUR;
@@ -96,6 +97,15 @@ impl Case {
             }
         }
         audited(world)
+    }
+
+    fn run_storms(&self, world: &mut Simulation, until: Millis) -> Result<(), Failure> {
+        let span = world.now()..until;
+        for reaction in self.reactions.iter().filter(|it| span.contains(&it.at)) {
+            run_safely(world, reaction.at)?;
+            reaction.give(world);
+        }
+        run_safely(world, until)
     }
 
     /// What must come true in time, once the group is linked for good.

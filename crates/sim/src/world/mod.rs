@@ -1,6 +1,7 @@
 //! Some hosts with all the links between them, and the loop that moves them on.
 
 mod clients;
+mod deriving;
 mod editions;
 mod faults;
 mod holds;
@@ -24,6 +25,7 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::Node;
 use corvid_core::fleet::Contact;
 use corvid_core::ids::{NodeId, StartId};
+use corvid_core::io::Notice;
 use corvid_core::time::Millis;
 use corvid_core::wire::Message;
 use corvid_formats::scenario::{Fault, FaultKind, RawItem, Scenario};
@@ -288,6 +290,11 @@ impl World {
     }
 
     pub fn observe(&mut self, id: NodeId, evidence: Evidence) {
+        if let Evidence::Told(Notice::Leased { plan, ref tasks, epoch: 0, .. }) = evidence
+            && tasks.start == 0
+        {
+            self.reveal_derived(id, plan);
+        }
         self.log.evidence.push((self.time, id, evidence));
     }
 

@@ -6,6 +6,7 @@ mod claims;
 mod collapse;
 mod cramped;
 mod decrees;
+mod derived;
 mod draining;
 mod effort;
 mod estimates;

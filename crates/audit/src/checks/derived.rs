@@ -1,0 +1,119 @@
+//! Editions and revisions, which nodes make in the course of a run.
+//!
+//! Their tasks are held to every promise, and count towards no total. An edition must also be its
+//! source's work on fewer inputs, and a revision must read nothing that it replaces.
+
+use std::sync::Arc;
+
+use corvid_core::ids::{NodeId, PlanId};
+use corvid_core::plan::{Edition, Plan, Revision};
+use corvid_core::time::Millis;
+
+use crate::auditor::Auditor;
+use crate::evidence::{Evidence, Hold};
+use crate::findings::Promise;
+
+impl Auditor {
+    pub(crate) fn derived(&mut self, at: Millis, node: NodeId, id: PlanId, bytes: &[u8]) {
+        if self.tasks.plan(id).is_some() {
+            return;
+        }
+        let flaw = match Plan::from_bytes(bytes, &self.fleet) {
+            Ok(plan) => self.take_up(at, node, id, Arc::new(plan)),
+            Err(error) => Some(format!("made a plan that cannot be read: {error}")),
+        };
+        if let Some(flaw) = flaw {
+            self.findings.broke(Promise::RightAnswer, |_| flaw);
+        }
+    }
+
+    /// Gives the plan's first flaw.
+    fn take_up(&mut self, at: Millis, node: NodeId, id: PlanId, plan: Arc<Plan>) -> Option<String> {
+        let mut names = (0..plan.task_count()).map(|task| plan.name(task));
+        let taken = names.find(|name| self.tasks.named(name).is_some());
+        self.tasks.add_derived(at, node, id, plan.clone());
+        self.progress.journeys.grow(&self.tasks);
+        self.accepted.grow(&self.tasks);
+        self.answers.grow(&self.tasks);
+        self.lease.grow(&self.tasks);
+        self.homes.add_plan();
+        let flaw = match plan.def().revision() {
+            Some(revision) => self.replace(at, node, &plan, revision),
+            None => self.flaw_of_edition(&plan, plan.def().edition()?),
+        };
+        taken.map(|name| format!("made a second plan with the task {name}")).or(flaw)
+    }
+
+    fn flaw_of_edition(&self, plan: &Plan, Edition { of, tag, .. }: &Edition) -> Option<String> {
+        let source = &self.tasks.plans[self.tasks.plan(*of)?].plan;
+        for task in 0..plan.task_count() {
+            let name = plan.name(task);
+            let Some(full) = name.strip_suffix(tag).and_then(|name| source.producer(name)) else {
+                return Some(format!("{name} is an edition of no task"));
+            };
+            let (block, its) = (plan.block(task), source.block(full));
+            if block.kind != its.kind
+                || plan.args(task) != source.args(full)
+                || !its.gather && block.input_count != its.input_count
+            {
+                return Some(format!("{name} does other work than its full task"));
+            }
+            let mut allowed = source.inputs(full).into_iter();
+            for input in plan.inputs(task) {
+                let own = input.strip_suffix(tag);
+                let maker = self.tasks.named(&input).filter(|_| own.is_none());
+                if !allowed.any(|it| it == own.unwrap_or(&input)) {
+                    return Some(format!("{name} reads {input} where its full task does not"));
+                } else if maker.is_some_and(|it| self.accepted.accepted(it).is_none()) {
+                    return Some(format!("{name} reads {input}, which was not accepted"));
+                }
+            }
+        }
+        None
+    }
+
+    fn replace(
+        &mut self,
+        at: Millis,
+        node: NodeId,
+        plan: &Plan,
+        revision: &Revision,
+    ) -> Option<String> {
+        let mut flaw = None;
+        for (old, ranges) in &revision.replaces {
+            let Some(submission) = self.tasks.plan(*old) else { continue };
+            let tasks = Vec::from_iter(ranges.iter().map(|&[start, end]| start..end));
+            for task in tasks.iter().cloned().flatten() {
+                let name = self.tasks.plans[submission].plan.name(task);
+                plan.consumers(&name, |readers, _| {
+                    flaw = Some(format!(
+                        "{} reads {name}, which it replaces",
+                        plan.name(readers.start)
+                    ));
+                });
+            }
+            self.observe(at, node, Evidence::Lifting(Hold::Tasks { submission, tasks }));
+        }
+        flaw
+    }
+
+    /// The editions and revisions so far.
+    pub fn derived_plans(&self) -> Vec<Derived> {
+        let describe = |(place, &id): (usize, &PlanId)| {
+            let made = &self.tasks.plans[place];
+            Derived { place, id, plan: made.plan.clone(), node: made.submitter, at: made.at }
+        };
+        (self.tasks.scenario_plans()..).zip(&self.tasks.derived).map(describe).collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Derived {
+    /// As if it were a further submission of the scenario.
+    pub place: usize,
+    pub id: PlanId,
+    pub plan: Arc<Plan>,
+    /// Where and when it was first made.
+    pub node: NodeId,
+    pub at: Millis,
+}

@@ -1,0 +1,34 @@
+//! The editions and revisions that nodes make of plans.
+
+use corvid_audit::evidence::Evidence;
+use corvid_core::Node;
+use corvid_core::ids::{NodeId, PlanId};
+use corvid_core::time::Millis;
+
+use super::World;
+
+impl World {
+    /// A planner's call that is no command. It gets the node's local time.
+    pub fn call<T>(&mut self, id: NodeId, call: impl FnOnce(&mut Node, Millis) -> T) -> T {
+        assert!(self.is_awake(id), "only a node that is awake takes commands");
+        let now = self.now();
+        let process = self.process(id);
+        let reply = call(&mut process.node, process.clock.read(now));
+        self.poll_soon(id);
+        reply
+    }
+
+    /// Shows the audit a plan whose first tokens the node has minted, if it is not the scenario's.
+    pub(super) fn reveal_derived(&mut self, id: NodeId, plan: PlanId) {
+        // Only such names have a tag, and a look at any other plan could wake it.
+        let is_tagged =
+            |node: &&Node| node.ledger().header(plan).is_some_and(|it| it.name.contains('@'));
+        let made = self.node(id).filter(is_tagged).and_then(|node| node.inspect(0).plan(plan));
+        if let Some(made) =
+            made.filter(|it| it.def().edition().is_some() || it.def().revision().is_some())
+        {
+            let bytes = made.to_bytes();
+            self.observe(id, Evidence::Derived { plan, bytes });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Editions and revisions while a rover is cut off, and what the audit makes of them.
+
+use corvid_audit::Auditor;
+use corvid_audit::evidence::Evidence;
+use corvid_core::ids::NodeId;
+use corvid_core::io::Notice;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::swarm::REACTING_SEEDS;
+use corvid_sim::{Script, Simulation};
+
+use crate::swarm::quickest;
+use crate::{FAST, Outcome, audited};
+
+const ALL: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+const HOME: NodeId = ALL[3];
+
+const TASKS: &str = "tasks = [\
+    { name = 'hazard/{r}', each = { r = '1..3' }, kind = 'work', inputs = ['raw/rover-{r}/0'], \
+      runtime = '10m', output_size = '1 kB', deadline = '2h' },\
+    { name = 'map', kind = 'work', inputs = ['hazard/{1..3}'], gather = true, runtime = '1m', \
+      output_size = '1 kB', deadline = '2h', editions = { at = ['90m'] } }]";
+
+/// The first rover is cut off while it runs its task.
+fn basin() -> Result<Simulation, Box<dyn std::error::Error>> {
+    let mut world = Script::new().rovers(3, "64 GB").landers(3).submit("lander-1", TASKS).start();
+    world.take_evidence();
+    world.connect_all(&ALL, FAST);
+    world.run_for(MINUTE)?;
+    ALL[1..].iter().for_each(|&other| world.cut(ALL[0], other));
+    for (&rover, number) in ALL.iter().zip(1..=3) {
+        world.put_now(rover, &format!("raw/rover-{number}/0"), 1000)?;
+    }
+    Ok(world)
+}
+
+#[test]
+fn an_edition_is_on_time_even_without_the_home_and_the_full_map_follows() -> Outcome {
+    for is_home_lost in [false, true] {
+        let mut world = basin()?;
+        world.run_until(85 * MINUTE)?;
+        if is_home_lost {
+            world.inject(HOME, FaultKind::Destroy);
+        }
+        world.run_until(2 * HOUR)?;
+        let [edition] = &world.audit().derived_plans()[..] else { panic!("not one edition") };
+        assert_eq!(edition.plan.inputs(0), ["hazard/2", "hazard/3"]);
+        assert!(world.audit().is_final(&edition.plan.name(0)) && !world.audit().is_final("map"));
+        world.connect(ALL[0], ALL[4], FAST);
+        assert!(world.wait_for(48 * HOUR, |world| world.audit().was_accepted("map"))?);
+        let report = audited(world);
+        assert_eq!((report.tasks, report.answers_recomputed, report.flagged), (4, 5, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revision_is_accepted_beside_the_old_work_that_a_cut_off_rover_finishes() -> Outcome {
+    let mut world = basin()?;
+    world.run_until(5 * MINUTE)?;
+    let mut file = world.scenario().submissions[0].plan.def().clone();
+    file.blocks[0].args.push("--fixed".into());
+    world.revise(HOME, world.plan_id(0).unwrap(), file)?;
+    world.run_until(30 * MINUTE)?;
+    assert_eq!(world.audit().runners("hazard/1"), [ALL[0]]);
+    world.connect(ALL[0], HOME, FAST);
+    world.run_until(80 * MINUTE)?;
+    let latest = world.node(HOME).unwrap().inspect(0).latest("map")?;
+    assert!(world.audit().is_final(&latest) && world.audit().runners("map").is_empty());
+    let report = audited(world);
+    assert_eq!((report.by_plan["plan-0@r1"].tally.on_time, report.flagged), (4, 0));
+    Ok(())
+}
+
+#[test]
+fn the_audit_objects_to_an_edition_of_results_that_nobody_accepted() -> Outcome {
+    let mut world = basin()?;
+    world.run_until(2 * HOUR)?;
+    let mut auditor = Auditor::new(world.scenario(), Box::new(|_| None), 0);
+    for (at, node, evidence) in world.take_evidence() {
+        if !matches!(evidence, Evidence::Told(Notice::Accepted { .. } | Notice::Final { .. })) {
+            auditor.observe(at, node, evidence);
+        }
+    }
+    assert!(auditor.violations()[0].contains("reads hazard/2, which was not accepted"));
+    Ok(())
+}
+
+#[test]
+fn the_swarm_has_editions_and_revisions_accepted() {
+    let mut unseen = vec!["@e", "@r"];
+    for case in quickest(REACTING_SEEDS) {
+        let plans = case.run().unwrap().by_plan;
+        unseen.retain(|tag| {
+            !plans.iter().any(|(name, it)| name.contains(tag) && it.tally.accepted > 0)
+        });
+        if unseen.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed has {unseen:?}");
+}
