@@ -96,6 +96,7 @@ class Manual(unittest.TestCase):
             "is an edition with",
             "accepted results in results",
             "unexpected argument '--slop'",
+            "0 kept, 1 to run",
             "which is withdrawn (bad build)",
             "96  an input will never exist",
             "\n31 15\n",

@@ -97,6 +97,28 @@ class ClientTest(unittest.TestCase):
         got = self.node.get("all", best=True)
         self.assertEqual((got.data, got.edition), (b"1\n2\n", None))
 
+    def test_a_revision_runs_only_what_was_wrong(self):
+        self.node.put("soil", b"1\n2\n")
+        good = {
+            **example.PLAN["tasks"][0],
+            "name": "fix/a",
+            "each": {},
+            "inputs": ["soil"],
+        }
+        bad = {**good, "name": "fix/b", "args": ["--revrse"]}
+        plan = {"name": "fix", "tasks": [good, bad]}
+        self.node.submit(plan)
+        with self.assertRaisesRegex(RuntimeError, "cannot finish"):
+            self.node.wait("fix", latest=True, timeout=60)
+        bad["args"] = ["--reverse"]
+        self.assertIsNone(self.node.revise("fix", plan, dry_run=True)["revision"])
+        self.assertEqual(self.node.revise("fix", plan)["text"], "1 kept, 1 to run")
+        status = self.node.wait("fix", latest=True, timeout=60)
+        self.assertEqual(status["counts"]["accepted"], 2)
+        self.assertEqual(self.node.get("fix/b", latest=True).data, b"2\n1\n")
+        names = {task["name"] for task in self.node.tasks("fix", latest=True)}
+        self.assertEqual(names, {"fix/a", self.node.latest("fix/b")})
+
     def test_taking_over_a_plan_of_this_node_changes_nothing(self):
         task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}
         self.node.submit({"name": "mine", "tasks": [task]})

@@ -29,6 +29,8 @@ from corvid.model import (
     Published,
     Released,
     ReleasePreview,
+    Revised,
+    Revisions,
     Sealed,
     State,
     Stored,
@@ -142,6 +144,7 @@ class Client:
         provisional: bool = False,
         priority: int | None = None,
         best: bool = False,
+        latest: bool = False,
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node.
 
@@ -149,7 +152,9 @@ class Client:
         or it is not yet compared with the accepted one. A `priority` of 0 to 9 orders the fetch
         on every link, and makes it stand for a week. With `best`, the fullest edition will do
         while there is no full result, and the answer's `edition` says what it lacks.
+        `latest` reads what revisions have put in the name's place.
         """
+        name = self.latest(name) if latest else name
         edition = self._best_edition(name, timeout, priority) if best else None
         name = edition["name"] if edition else name
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
@@ -214,6 +219,28 @@ class Client:
         """
         return cast(Checked, self._send_plan("plans/check", plan))
 
+    def revise(
+        self,
+        plan: str,
+        corrected: Mapping[str, Any] | str | Path,
+        *,
+        dry_run: bool = False,
+    ) -> Revised:
+        """Runs the tasks that differ or have failed, and all that is built on them."""
+        return cast(
+            Revised, self._send_plan("revisions", corrected, plan=plan, dry_run=dry_run)
+        )
+
+    def revisions(self, plan: str) -> View[Revisions]:
+        """Which tasks now stand for the plan's, and how far they have come."""
+        query = {"plan": plan, "stale": self._stale}
+        return cast(View[Revisions], self.call("GET", "revisions", query))
+
+    def latest(self, name: str) -> str:
+        """The dataset that revisions have put in this one's place, or else itself."""
+        query = {"name": name, "stale": self._stale}
+        return cast(str, self.call("GET", "latest", query)["answer"])
+
     def status(self, plan: str) -> View[PlanStatus]:
         """`plan` is a plan's id or name, here and below."""
         query = {"plan": plan, "stale": self._stale}
@@ -235,8 +262,11 @@ class Client:
         *,
         until: Literal["saved", "accepted"] = "accepted",
         timeout: float | None = None,
+        latest: bool = False,
     ) -> PlanStatus:
         """Returns once every task is that far, or is skipped.
+
+        With `latest`, the tasks and their counts are those that revisions have left.
 
         Raises `TimeoutError`, or `RuntimeError` when the only tasks left are failed,
         disputed or cancelled, or depend on one that is.
@@ -246,6 +276,14 @@ class Client:
         for _ in _attempts(timeout, f"plan {plan} is not {until}"):
             if view := node._unless_catching_up("GET", "status", {"plan": plan}):
                 status: PlanStatus = view["answer"]
+                stuck = None
+                if latest:
+                    revised = node.revisions(plan)["answer"]
+                    stuck = revised["progress"]
+                    status["tasks"], status["counts"] = (
+                        revised["tasks"],
+                        stuck["counts"],
+                    )
                 counts = status["counts"]
                 saved = counts["saved"] if until == "saved" else 0
                 left = status["tasks"] - counts["accepted"] - counts["skipped"] - saved
@@ -255,7 +293,7 @@ class Client:
                 # The failure of another plan's task changes no count of this one.
                 is_still, before = counts == before and not counts["unknown"], counts
                 if stopped or is_still:
-                    stuck = node.call("GET", "stuck", {"plan": plan})["answer"]
+                    stuck = stuck or node.call("GET", "stuck", {"plan": plan})["answer"]
                     results = 0 if until == "saved" else stuck["local"] + stuck["saved"]
                     barred = stopped + stuck["stuck"] + results
                     if stuck["counts"] == counts and barred == left:
@@ -270,9 +308,15 @@ class Client:
         state: TaskState | None = None,
         holder: str | None = None,
         stuck: bool | None = None,
+        latest: bool = False,
     ) -> Iterator[Task]:
-        """`stuck` tasks wait behind a failed or cancelled one."""
+        """`stuck` tasks wait behind a failed or cancelled one.
+
+        With `latest`, those of revisions come in place of the tasks that they replace.
+        """
         filters = {"prefix": prefix, "state": state, "holder": holder, "stuck": stuck}
+        if latest:
+            return self._latest_tasks(plan, filters)
         return self._rows("tasks", {"plan": plan, **filters})
 
     def why(self, name: str) -> View[Why]:
@@ -434,6 +478,12 @@ class Client:
             hurried._deadline = time.monotonic() + timeout
         return hurried
 
+    def _latest_tasks(self, plan: str, filters: Mapping[str, object]) -> Iterator[Task]:
+        for part in self.revisions(plan)["answer"]["parts"]:
+            kept = {index for ends in part["ranges"] for index in range(*ends)}
+            tasks = self._rows("tasks", {"plan": part["plan"], **filters})
+            yield from (task for task in tasks if task["index"] in kept)
+
     def _best_edition(
         self, name: str, timeout: float | None, priority: int | None
     ) -> Edition | None:
@@ -455,12 +505,14 @@ class Client:
             known["best_here"] or ""
         )
 
-    def _send_plan(self, path: str, plan: Mapping[str, Any] | str | Path) -> Any:
+    def _send_plan(
+        self, path: str, plan: Mapping[str, Any] | str | Path, /, **query: object
+    ) -> Any:
         if isinstance(plan, Mapping):
             file, text = "plan.json", json.dumps(dict(plan)).encode()
         else:
             file, text = Path(plan).name, Path(plan).read_bytes()
-        return self._json("POST", path, {"file": file}, text)
+        return self._json("POST", path, {"file": file, **query}, text)
 
     def _order(self, plan: str, names: Sequence[str] | None, action: object) -> Ordered:
         order = {"tasks": _selection(names), "action": action}

@@ -273,6 +273,7 @@ class Why(TypedDict):
     task: Task | None
     datasets: list[Dataset]
     outputs: list[str]
+    successors: list[str]
     lacking: int
     lacks: list[Lack]
     stuck_behind: str | None
@@ -295,6 +296,41 @@ class Editions(TypedDict):
     next_in_s: float | None
     best: str | None
     best_here: str | None
+
+
+class Follower(TypedDict):
+    name: str
+    tasks: int
+
+
+class Revised(TypedDict):
+    revision: Submitted | None
+    kept: int
+    to_run: int
+    dropped: int
+    followers: list[Follower]
+    warnings: list[str]
+    text: str
+
+
+class Part(TypedDict):
+    plan: str
+    name: str
+    tag: str
+    ranges: list[list[int]]
+
+
+class Stuck(TypedDict):
+    stuck: int
+    local: int
+    saved: int
+    counts: Counts
+
+
+class Revisions(TypedDict):
+    parts: list[Part]
+    tasks: int
+    progress: Stuck
 
 
 class FeedEvent(TypedDict):

@@ -178,6 +178,18 @@ impl Client {
         json(self.request(Method::POST, &["editions"]).query(query)).await
     }
 
+    pub async fn revise(&self, query: &ReviseQuery, text: impl Into<Body>) -> Result<Revised> {
+        json(self.request(Method::POST, &["revisions"]).query(query).body(text)).await
+    }
+
+    pub async fn revisions(&self, query: &PlanQuery) -> Result<View<Revisions>> {
+        self.ask(&["revisions"], query).await
+    }
+
+    pub async fn latest(&self, query: &NameQuery) -> Result<View<String>> {
+        self.ask(&["latest"], query).await
+    }
+
     pub async fn take_over(&self, plan: &str) -> Result<TakenOver> {
         let query = OrderQuery { plan: plan.to_owned() };
         json(self.request(Method::POST, &["takeovers"]).query(&query)).await

@@ -45,3 +45,23 @@ browserTest("a waiting gather gives an edition at a click", async (rig) => {
   await row.getByRole("link").click();
   await sees(page, /map@\w+ is accepted/);
 });
+
+browserTest("a corrected plan is checked, submitted and followed as a revision", async (rig) => {
+  const [home, [{ address }]] = await fleet(rig, 3, 3);
+  const plan = (kind) =>
+    planFile(rig, { name: "good" }, { name: "bad", kind }, { name: "last", inputs: ["bad"] });
+  rig.corvid("submit", plan("broken"), "--node", home);
+  rig.corvid("get", "good", "-o", "good", "--node", home);
+  const page = await rig.open(address);
+  await page.evaluate(() => (location.hash = "#/submit"));
+  await page.getByLabel("Choose a file").setInputFiles(plan("k"));
+  await page.getByLabel("Revises").fill("sol");
+  await page.getByRole("button", { name: "Check" }).click();
+  await sees(page, "1 kept, 2 to run; nothing was changed.");
+  await page.getByRole("button", { name: "Submit" }).click();
+  await follow(page, "sol@r1");
+  await sees(page, "3 of 3 tasks accepted", "revised");
+  await visit(page, "last");
+  await page.getByRole("link", { name: /^last@/ }).click();
+  await sees(page, /last@\w+ is accepted/);
+});

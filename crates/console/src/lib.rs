@@ -25,6 +25,7 @@ const MODULES: &[(&str, &str)] = &modules![
     "dom.js",
     "editions.js",
     "words.js",
+    "revisions.js",
     "route.js",
     "live.js",
     "recording.js",

@@ -8,6 +8,7 @@ mod history;
 mod outlook;
 mod plans;
 mod problem;
+mod revisions;
 mod usage;
 mod views;
 
@@ -19,5 +20,6 @@ pub use history::*;
 pub use outlook::*;
 pub use plans::*;
 pub use problem::*;
+pub use revisions::*;
 pub use usage::*;
 pub use views::*;

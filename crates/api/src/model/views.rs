@@ -469,6 +469,9 @@ pub struct Why {
     /// All outputs of the task with several that has this name, or makes it.
     #[serde(default)]
     pub outputs: Vec<String>,
+    /// What revisions have put in its place. There are several if those were made apart.
+    #[serde(default)]
+    pub successors: Vec<String>,
     /// How many of a waiting task's first 10,000 inputs are not on the answering node.
     #[serde(default)]
     pub lacking: u32,

@@ -16,6 +16,7 @@ import {
   nameLink,
 } from "../parts.js";
 import { pager, peer, peerLink, stateMark, table, tile } from "../parts.js";
+import { revisionsCard } from "../revisions.js";
 import { hrefWith } from "../route.js";
 import { UNRUN, chooseListed, filterOf } from "../selection.js";
 import { CAUSES, STATES, STUCK, count, digits, due, span } from "../words.js";
@@ -38,6 +39,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
   ]);
   const stuck = source.live && tasks ? await findStuck(source, plan, filter, after) : NONE_STUCK;
   const measured = await fetchMeasured(source, plan);
+  const revisions = source.live && (await revisionsCard(source, plan.plan));
   const counts = { ...plan.counts, stuck: stuck.number };
   counts.waiting = Math.max(0, counts.waiting - stuck.number);
   const now = source.asOf.mission_s;
@@ -77,6 +79,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       order("cancel"),
     ),
     h("div.tiles", states.map(stateTile), source.live && lateTile(plan)),
+    revisions,
     expected && outlookCard(expected),
     h(
       source.live ? "div.split" : "div",

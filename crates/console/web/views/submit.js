@@ -3,6 +3,7 @@
 import { h, patch } from "../dom.js";
 import { fetchOutlook, outlookLines, previewLines } from "../outlook.js";
 import { card, heading, named } from "../parts.js";
+import { revisionReceipt } from "../revisions.js";
 import { href } from "../route.js";
 import { count } from "../words.js";
 
@@ -19,12 +20,16 @@ export async function submitView(source) {
   // The form needs nothing of the node, but the frame says how fresh its knowledge is.
   await source.view("timeline");
   const keep = (event) => {
-    const { text, format, title } = Object.fromEntries(new FormData(event.currentTarget));
-    [draft, sent] = [{ text, format, title }, false];
+    const { text, format, title, revises } = Object.fromEntries(new FormData(event.currentTarget));
+    [draft, sent] = [{ text, format, title, revises: revises.trim() }, false];
     event.currentTarget.elements.title.hidden = format !== "csv";
     if (isOfCheck) teller(event.currentTarget)(() => null);
   };
   const teller = (form) => (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
+  const revise = async (plan, file, bytes, dry_run) => {
+    const revised = await source.post("revisions", { plan, file, dry_run }, bytes);
+    return () => revisionReceipt(revised);
+  };
   const check = async ({ currentTarget: { form } }) => {
     if (sent) return;
     const asked = draft;
@@ -33,6 +38,7 @@ export async function submitView(source) {
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
+      if (asked.revises) return tell(await revise(asked.revises, file, bytes, true));
       const checked = await source.post("plans/check", { file }, bytes);
       tell(() => [verdictOn(checked), previewLines(checked)]);
     } catch (error) {
@@ -48,6 +54,7 @@ export async function submitView(source) {
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
+      if (asked.revises) return tell(await revise(asked.revises, file, bytes, false));
       const plan = await source.post("plans", { file }, bytes);
       if (draft === asked) {
         draft = { format: draft.format };
@@ -98,6 +105,12 @@ export async function submitView(source) {
             hidden: draft.format !== "csv",
             placeholder: "Name of the plan",
             "aria-label": "Name of the plan",
+          }),
+          h("input", {
+            name: "revises",
+            value: draft.revises,
+            placeholder: "Plan that it revises, if any",
+            "aria-label": "Revises",
           }),
           h("button", { type: "button", onclick: check }, "Check"),
           h("button.primary", "Submit"),

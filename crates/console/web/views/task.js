@@ -70,7 +70,13 @@ export async function taskView(source, { name, plan, logs: wanted }) {
         source.live && !datasets.length && !isSeveral && absentCard(source, name, why),
         logs,
       ),
-      h("div", task && taskCard(why, source.live), siblingsCard(why), lineage),
+      h(
+        "div",
+        task && taskCard(why, source.live),
+        namesCard("Revised as", why.successors),
+        namesCard("Made together", why.outputs, task?.plan),
+        lineage,
+      ),
     ),
   ];
 }
@@ -107,9 +113,9 @@ function lacksCard({ task, lacks, lacking }) {
   );
 }
 
-function siblingsCard({ task, outputs }) {
-  const line = (name) => h("li", nameLink(name, task?.plan));
-  return outputs?.length > 0 && card("Made together", null, h("ul.list", outputs.map(line)));
+function namesCard(title, names, plan) {
+  const line = (name) => h("li", nameLink(name, plan));
+  return names?.length > 0 && card(title, null, h("ul.list", names.map(line)));
 }
 
 function taskCard({ task, stuck_behind }, live) {

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use corvid_api::{
-    Client, Code, Content, DatasetsQuery, Edition, Error, GetQuery, NameQuery, Origin, Page,
-    ReadOutcome, ReadRequest, State, Task, TaskState, TasksQuery, ViewQuery, limits, words,
+    Client, Code, Content, DatasetsQuery, Edition, Error, GetQuery, NameQuery, Origin, Page, Part,
+    PlanQuery, ReadOutcome, ReadRequest, State, Task, TaskState, TasksQuery, ViewQuery, limits,
+    words,
 };
 use corvid_core::plan::INTO_FOLDER;
 use corvid_core::time::Millis;
@@ -49,6 +50,9 @@ pub struct Args {
     /// Read the full result if there is one, or else its fullest edition, and say what that lacks
     #[arg(long, conflicts_with_all = ["plan", "prefix", "hash"])]
     best: bool,
+    /// Read what revisions have put in place of the result, or of the plan's, under the plain names
+    #[arg(long)]
+    latest: bool,
     /// Choose one side of a flagged name, by its hash or the start of it
     #[arg(long, conflicts_with_all = ["plan", "prefix"])]
     hash: Option<String>,
@@ -104,12 +108,19 @@ struct Receipt<'a> {
 }
 
 async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
-    let query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
+    let mut query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
+    match client.latest(&query).await {
+        latest if args.latest => query.name = latest?.answer,
+        Ok(latest) if latest.answer != name => {
+            output.note(format!("{name} has been revised; --latest reads {}.", latest.answer))
+        }
+        _ => {}
+    }
     let edition = match args.best {
         true => download::best_edition(client, output, &query, args.timeout, args.priority).await?,
         false => None,
     };
-    let name = edition.as_ref().map_or(name, |edition| &edition.name);
+    let name = edition.as_ref().map_or(&*query.name, |edition| &edition.name);
     let download =
         match download::open(client, &args.query(name), args.timeout, args.priority).await {
             Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
@@ -203,13 +214,53 @@ impl From<Task> for Row {
     }
 }
 
-/// The plan's tasks, or else the datasets on the node. Raw data is as final as an accepted result.
-async fn list(client: &Client, args: &Args, after: Option<String>) -> anyhow::Result<Page<Row>> {
+/// Where a result goes can depend on any other name, so all are listed first.
+async fn list_all(client: &Client, args: &Args, parts: &[Part]) -> anyhow::Result<Vec<Vec<Row>>> {
+    let mut pages = Vec::new();
+    for part in parts.iter().map(Some).chain(parts.is_empty().then_some(None)) {
+        let mut after = None;
+        loop {
+            let Page { rows, next } = list(client, args, part, after).await?;
+            pages.push(rows);
+            after = next;
+            if after.is_none() {
+                break;
+            }
+        }
+    }
+    Ok(pages)
+}
+
+/// The plans that have the latest tasks, if those are asked for.
+async fn parts(client: &Client, output: Output, args: &Args) -> anyhow::Result<Vec<Part>> {
+    let Some(plan) = args.plan.clone() else {
+        let flaw = || Exit::BadInput.because(anyhow!("--latest needs a name or --plan"));
+        return if args.latest { Err(flaw()) } else { Ok(Vec::new()) };
+    };
+    await_plan(client, args, &plan).await?;
+    let revisions = client.revisions(&PlanQuery { plan, stale: args.freshness.stale }).await;
+    if args.latest {
+        return Ok(revisions?.answer.parts);
+    } else if revisions.is_ok_and(|view| !view.answer.names().is_empty()) {
+        output.note("Revisions have replaced some of these results; --latest writes those.");
+    }
+    Ok(Vec::new())
+}
+
+/// The tasks of the part or the plan, or else the datasets on the node. Raw data is as final as an
+/// accepted result.
+async fn list(
+    client: &Client,
+    args: &Args,
+    part: Option<&Part>,
+    after: Option<String>,
+) -> anyhow::Result<Page<Row>> {
     let (prefix, limit) = (args.prefix.clone().unwrap_or_default(), Some(limits::ITEMS));
     let stale = args.freshness.stale;
-    if let Some(plan) = args.plan.clone() {
+    if let Some(plan) = part.map(|part| &part.plan).or(args.plan.as_ref()).cloned() {
         let query = TasksQuery { plan, prefix, after, limit, stale, ..TasksQuery::default() };
-        let Page { rows, next } = client.tasks(&query).await?.answer;
+        let Page { mut rows, next } = client.tasks(&query).await?.answer;
+        rows.retain(|task| part.is_none_or(|part| part.has(task)));
         return Ok(Page { rows: rows.into_iter().map(Row::from).collect(), next });
     }
     let query = DatasetsQuery { prefix, after, limit, stale, ..DatasetsQuery::default() };
@@ -245,20 +296,17 @@ async fn await_plan(client: &Client, args: &Args, plan: &str) -> anyhow::Result<
 }
 
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
-    if let Some(plan) = &args.plan {
-        await_plan(client, args, plan).await?;
-    }
-    let layout = Layout { taken: HashSet::new(), suffix: ".result".into() };
+    let parts = parts(client, output, args).await?;
+    let tags = parts.iter().map(|part| part.tag.clone()).filter(|tag| !tag.is_empty()).collect();
+    let layout = Layout { taken: HashSet::new(), suffix: ".result".into(), tags };
     let (drafts, report) = (Drafts::default(), Report::default());
     let mut writer = Writer { client, args, folder, layout, drafts, report };
     let bar = output::spinner(String::new());
-    // Where a result goes can depend on any other name, so all are listed first.
-    let (mut pages, mut after, mut listed) = (Vec::new(), None, 0);
-    loop {
-        let page = list(client, args, after).await?;
-        listed += page.rows.len();
+    let (mut pages, mut listed) = (Vec::new(), 0);
+    for rows in list_all(client, args, &parts).await? {
+        listed += rows.len();
         let mut wanted = Vec::new();
-        for Row { name, state, needs_request } in page.rows {
+        for Row { name, state, needs_request } in rows {
             writer.layout.add(&name);
             let is_made = matches!(state, TaskState::Local | TaskState::Saved);
             if state != TaskState::Accepted && !(is_made && args.provisional) {
@@ -270,10 +318,6 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
             }
         }
         pages.push(wanted);
-        after = page.next;
-        if after.is_none() {
-            break;
-        }
     }
     if listed == 0 {
         return Err(match &args.plan {
@@ -282,8 +326,9 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
         });
     }
     // What an earlier command wrote at a path that others now need goes first, the outermost first.
-    let is_in_the_way =
-        |name: &mut String| writer.layout.path(name, false).1 && folder.join(name).exists();
+    let is_in_the_way = |name: &mut String| {
+        writer.layout.path(name, false).1 && folder.join(writer.layout.plain(name)).exists()
+    };
     let mut first = Vec::new();
     pages.iter_mut().for_each(|names| first.extend(names.extract_if(.., is_in_the_way)));
     first.sort();
@@ -359,10 +404,17 @@ struct Layout {
     taken: HashSet<String>,
     /// Added to a name whose path is taken. No name holds it.
     suffix: String,
+    /// The endings of revisions' names, which paths do without.
+    tags: Vec<String>,
 }
 
 impl Layout {
+    fn plain<'n>(&self, name: &'n str) -> &'n str {
+        self.tags.iter().find_map(|tag| name.strip_suffix(tag)).unwrap_or(name)
+    }
+
     fn add(&mut self, name: &str) {
+        let name = self.plain(name);
         self.taken.extend(name.match_indices('/').map(|(at, _)| format!("{}/", &name[..at])));
         self.taken.extend(name.ends_with(PROVISIONAL).then(|| name.to_owned()));
         while name.contains(&self.suffix) {
@@ -372,6 +424,7 @@ impl Layout {
 
     /// Also tells whether the result had to make way.
     fn path(&self, name: &str, provisional: bool) -> (String, bool) {
+        let name = self.plain(name);
         let state = if provisional { PROVISIONAL } else { "" };
         let path = format!("{name}{state}");
         if self.taken.contains(&format!("{path}/")) || provisional && self.taken.contains(&path) {
@@ -458,7 +511,7 @@ impl Writer<'_> {
         let mut draft = self.drafts.begin(&path)?;
         fill(&mut draft).await?;
         self.drafts.finish(draft, content, self.args.force)?;
-        let former = self.folder.join(name);
+        let former = self.folder.join(self.layout.plain(name));
         if moved && !content.provisional && former.exists() {
             self.drafts.publish()?;
             drafts::remove_copy(&former, &path)?;

@@ -1,8 +1,8 @@
 use std::cmp::Reverse;
 
 use corvid_api::{
-    Code, Error, Figures, Holding, Measured, Outlook, PlanQuery, PlanStatus, Repeat, View,
-    ViewQuery, words,
+    Code, Error, Figures, Holding, Measured, Outlook, PlanQuery, PlanStatus, Repeat, Revisions,
+    View, ViewQuery, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::{show_duration, show_size};
@@ -34,6 +34,8 @@ struct Report {
     status: PlanStatus,
     outlook: Option<Outlook>,
     measured: Vec<Measured>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revisions: Option<Revisions>,
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -44,10 +46,22 @@ pub fn run(args: Args) -> Outcome {
             let query = PlanQuery { plan: status.plan.clone(), stale };
             let outlook = if_here(client.outlook(&query).await)?;
             let measured = if_here(client.measured(&query).await)?.unwrap_or_default();
+            let revisions = match client.revisions(&query).await {
+                Err(fork) if fork.code() == Some(Code::Ambiguous) => {
+                    output.note(format!("warning: {fork}"));
+                    None
+                }
+                answer => if_here(answer)?.filter(|it| !it.names().is_empty()),
+            };
             output.view(
-                &View { as_of, answer: Report { status, outlook, measured } },
+                &View { as_of, answer: Report { status, outlook, measured, revisions } },
                 |text, report| {
                     describe(text, &report.status);
+                    if let Some(revisions) = &report.revisions {
+                        let (names, counts) =
+                            (words::list(revisions.names()), revisions.progress.counts);
+                        text.field("as revised", format!("{counts}, with {names}"));
+                    }
                     let lines = report.outlook.iter().flat_map(|it| outlook::lines(it, &[]));
                     lines.for_each(|(label, line)| text.field(&label, line));
                     report.measured.iter().for_each(|it| describe_measured(text, it));

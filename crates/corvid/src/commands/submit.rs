@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use corvid_api::{Outlook, PlanQuery, Submitted, words};
+use corvid_api::{Outlook, PlanQuery, ReviseQuery, Revised, Submitted, words};
 use serde::Serialize;
 
 use crate::exit::Outcome;
@@ -13,10 +13,17 @@ use crate::planner::{self, Connection};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid submit sol-3.toml
+  corvid submit sol-3.toml --revises sol-3 --dry-run
   corvid submit tasks.csv --json | jq -r .plan")]
 pub struct Args {
     /// The plan: a .toml, .json or .csv file
     file: PathBuf,
+    /// Correct this plan: run only the tasks that differ or have failed, and what is built on them
+    #[arg(long, value_name = "PLAN")]
+    revises: Option<String>,
+    /// With --revises: only tell what would run
+    #[arg(long, requires = "revises")]
+    dry_run: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -32,11 +39,26 @@ struct Receipt<'a> {
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let file = args.file.to_string_lossy();
-        let submitted = client.submit(&file, planner::read_text(&args.file)?).await?;
+        let text = planner::read_text(&args.file)?;
+        if let Some(plan) = args.revises {
+            let query = ReviseQuery { plan, file: file.into(), dry_run: args.dry_run };
+            return show_revised(output, &client.revise(&query, text).await?);
+        }
+        let submitted = client.submit(&file, text).await?;
         // The plan is taken by now, so a failure to get its outlook must not read as a refusal.
         let query = PlanQuery { plan: submitted.plan.clone(), stale: true };
         let outlook = client.outlook(&query).await.ok().map(|view| view.answer);
         show_with(output, &Receipt { submitted: &submitted, outlook })
+    })
+}
+
+fn show_revised(output: Output, revised: &Revised) -> Outcome {
+    revised.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
+    output.show(revised, |text| match &revised.revision {
+        Some(Submitted { name, plan, .. }) => {
+            text.line(format!("submitted {name} as plan {plan}, with {}", revised.text))
+        }
+        None => text.line(format!("{}; nothing was changed", revised.text)),
     })
 }
 

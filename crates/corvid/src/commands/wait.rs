@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use corvid_api::{Code, Counts, Error, PlanQuery, PlanStatus, Stuck};
+use corvid_api::{Client, Code, Counts, Error, PlanQuery, PlanStatus, Revisions, Stuck, View};
 use corvid_core::time::Millis;
 
 use crate::exit::{Exit, Outcome};
@@ -25,6 +25,9 @@ pub struct Args {
     /// How far each result must have come
     #[arg(long, default_value = "accepted")]
     until: Goal,
+    /// Wait for the tasks that revisions have put in place of the plan's
+    #[arg(long)]
+    latest: bool,
     /// Give up after this long [default: never]
     #[arg(long, value_parser = planner::duration)]
     timeout: Option<Millis>,
@@ -64,7 +67,7 @@ pub fn run(args: Args) -> Outcome {
         let bar = output::count_bar(0);
         let (mut answered, mut counted) = (None, Instant::now());
         let (view, exit) = loop {
-            let view = match client.status(&query).await {
+            let view = match status(client, &query, args.latest).await {
                 Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
                 Err(error) if error.code() == Some(Code::CatchingUp) && patience.pause().await => {
                     answered = Some(Instant::now());
@@ -91,9 +94,9 @@ pub fn run(args: Args) -> Outcome {
             let is_old = counted.elapsed() > RECOUNT && counts.unknown == 0;
             if stopped(counts) != stopped(stuck.counts) || hopeless(stuck) || is_old {
                 counted = Instant::now();
-                stuck = match client.stuck(&query).await {
+                stuck = match count_stuck(client, &query, args.latest).await {
                     Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
-                    view => view?.answer,
+                    stuck => stuck?,
                 };
                 if stuck.counts == counts && hopeless(stuck) {
                     break (view, Exit::Failed);
@@ -105,17 +108,51 @@ pub fn run(args: Args) -> Outcome {
         };
         drop(bar);
         output.view(&view, super::status::describe)?;
+        let is_revised = async || {
+            client.revisions(&query).await.is_ok_and(|view| !view.answer.names().is_empty())
+        };
         match exit {
+            Exit::Done | Exit::Failed if !args.latest && is_revised().await => {
+                output.note("Revisions have replaced some of these tasks; --latest waits for those.")
+            }
             Exit::Failed if view.answer.counts.disputed > 0 => output
                 .note("The plan cannot finish as things are. A disputed task may yet be settled; see `corvid why`."),
             Exit::Failed if stopped(view.answer.counts) == 0 => output
                 .note("The plan cannot finish as things are; see `corvid tasks PLAN --stuck` and `corvid why`."),
             Exit::Failed => output
-                .note("The plan cannot finish unless its failed or cancelled tasks are retried or redone."),
+                .note("The plan cannot finish unless its failed or cancelled tasks are retried or revised."),
             Exit::NotYet => output.note("The time is up, and the plan is not finished."),
             _ => {}
         }
         Ok(exit)
+    })
+}
+
+/// With `latest`, the counts are of the tasks that now stand for the plan's, and the rest is as in the
+/// newest plan that has any of them.
+async fn status(
+    client: &Client,
+    query: &PlanQuery,
+    latest: bool,
+) -> Result<View<PlanStatus>, Error> {
+    let mut view = client.status(query).await?;
+    if latest {
+        let Revisions { parts, tasks, progress } = client.revisions(query).await?.answer;
+        for part in parts {
+            let other = client.status(&PlanQuery { plan: part.plan, stale: false }).await?;
+            if other.answer.submitted_s > view.answer.submitted_s {
+                view = other;
+            }
+        }
+        (view.answer.tasks, view.answer.counts) = (tasks, progress.counts);
+    }
+    Ok(view)
+}
+
+async fn count_stuck(client: &Client, query: &PlanQuery, latest: bool) -> Result<Stuck, Error> {
+    Ok(match latest {
+        true => client.revisions(query).await?.answer.progress,
+        false => client.stuck(query).await?.answer,
     })
 }
 

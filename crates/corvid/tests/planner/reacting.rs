@@ -2,6 +2,7 @@
 
 mod editions;
 mod outputs;
+mod revisions;
 
 use corvid_harness::Links;
 

@@ -25,6 +25,7 @@ mod put;
 mod read;
 mod refusal;
 mod repeats;
+mod revisions;
 mod staging;
 mod submit;
 mod surplus;
@@ -74,6 +75,7 @@ struct Api {
     taint: Arc<Mutex<Arc<Taint>>>,
     /// Keeps the parts of two orders from interleaving.
     ordering: Arc<Mutex<()>>,
+    revising: Arc<Mutex<()>>,
 }
 
 impl Api {
@@ -109,6 +111,7 @@ pub fn serve(
             staging: Arc::default(),
             taint: Arc::default(),
             ordering: Arc::default(),
+            revising: Arc::default(),
         };
         let calls = router(api, credential).into_make_service_with_connect_info::<Caller>();
         tokio::select! {
@@ -168,6 +171,8 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(outlook::preview_orders))
         .routes(routes!(orders::redo))
         .routes(routes!(editions::editions, editions::make_edition))
+        .routes(routes!(revisions::revisions, revisions::revise))
+        .routes(routes!(revisions::latest))
         .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))
         .routes(routes!(usage::preview_release))

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Json;
@@ -142,16 +143,30 @@ pub fn counts(progress: &Progress) -> Counts {
 pub async fn stuck(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<Stuck> {
     let take = move |node: &Inspector| view::supplied_plan(node, &query.plan);
     let stuck = api.study(query.stale, take, |(plan, _), _| {
-        let stuck = plan.count(&ranges_of(plan.stuck_tasks()));
-        let count = |stage| stuck.get(&stage).copied().unwrap_or(0);
-        Stuck {
-            stuck: count(Stage::Waiting),
-            local: count(Stage::Local),
-            saved: count(Stage::Saved),
-            counts: counts(&plan.progress()),
-        }
+        let all = 0..plan.header.tasks;
+        count_stuck(&[(plan, vec![all])])
     });
     Ok(Json(stuck.await?))
+}
+
+/// Over these sorted ranges of each plan.
+pub fn count_stuck(parts: &[(PlanState, Vec<Range<u32>>)]) -> Stuck {
+    let (mut all, mut stuck) = (Progress::default(), Progress::default());
+    for (plan, tasks) in parts {
+        let is_among = |task: &u32| {
+            tasks
+                .get(tasks.partition_point(|it| it.end <= *task))
+                .is_some_and(|it| it.contains(task))
+        };
+        let behind = ranges_of(plan.stuck_tasks().into_iter().filter(is_among));
+        for (sum, tasks) in [(&mut all, tasks), (&mut stuck, &behind)] {
+            for (stage, count) in plan.count(tasks) {
+                *sum.counts.entry(stage).or_default() += count;
+            }
+        }
+    }
+    let Counts { waiting, local, saved, .. } = counts(&stuck);
+    Stuck { stuck: waiting, local, saved, counts: counts(&all) }
 }
 
 /// List a plan's tasks

@@ -85,7 +85,7 @@ impl Api {
         }
     }
 
-    async fn read_plan(&self, file: String, body: Body) -> Result<(Plan, Source)> {
+    pub async fn read_plan(&self, file: String, body: Body) -> Result<(Plan, Source)> {
         let text = extract::collect(body, limits::PLAN_BYTES).await?;
         let fleet = self.handle.fleet().clone();
         // A few lines can stand for millions of tasks, so even a small plan is checked off the runtime.

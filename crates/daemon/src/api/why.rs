@@ -36,7 +36,18 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
         let lost_with = node.lost_with(&name);
         let outputs = node.outputs(&name);
+        let successors = match node.latest(&name) {
+            Ok(latest) => Vec::from_iter(Some(latest).filter(|latest| *latest != name)),
+            Err(fork) => fork.names,
+        };
         let predicate = match (&task, &datasets[..]) {
+            _ if let [latest] = &successors[..] => {
+                format!("has been revised as {latest}, which `get --latest` reads")
+            }
+            _ if !successors.is_empty() && !successors.contains(&name) => format!(
+                "was revised on nodes that could not talk, as {}; revise its plan once more",
+                list(&successors)
+            ),
             _ if let Some(input) = &lost_input => {
                 format!("is stuck, because {input} is lost: no node has a copy; put it again")
             }
@@ -78,6 +89,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             outputs,
+            successors,
             lacking: lacking as u32,
             lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
             stuck_behind: behind.map(|(name, _)| name).or(lost_input),

@@ -1,6 +1,7 @@
 //! A plan with its revisions, and with the plans that are built on it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeMap;
@@ -8,6 +9,7 @@ use rangemap::RangeMap;
 use super::{Inspector, PlanState, Stage};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
+use crate::ledger::runs::ranges_of;
 use crate::plan::{
     Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Versions,
 };
@@ -158,6 +160,17 @@ impl Kin {
             }
         }
         Ok(tasks)
+    }
+
+    /// The same, as the sorted ranges that they are of each plan.
+    pub fn latest_by_plan(&self) -> Result<BTreeMap<PlanId, Vec<Range<u32>>>, Fork> {
+        if let [only] = &self.states[..] {
+            return Ok(BTreeMap::from([(only.id, vec![only.all()])]));
+        }
+        let mut tasks = Vec::from_iter(self.latest()?.into_iter().map(|it| it.task));
+        tasks.sort_unstable();
+        let ranges = |tasks: &[TaskId]| (tasks[0].plan, ranges_of(tasks.iter().map(|it| it.index)));
+        Ok(tasks.chunk_by(|a, b| a.plan == b.plan).map(ranges).collect())
     }
 
     /// Takes the file that the snapshot was made for.

@@ -57,6 +57,13 @@ fn the_map_is_on_time_without_a_cut_off_team_and_a_corrupt_frame() {
     basin.run("l1", "edition map").exits(0).says("has 7 of 8 inputs");
     assert_eq!(best(&basin, "l1").out, lines(2..=8));
     basin.run("l1", "edition tile/1").exits(2).says("gather = true");
+
+    basin.put("r1", "raw/r1-again", "frame 1\n");
+    let again = block("tile/1", "grep frame $2 > $1", "inputs = ['raw/r1-again']");
+    basin.write("p.toml", basin.read("p.toml").replace("r = '1..8'", "r = '2..8'") + &again);
+    basin.run("l1", "submit p.toml --revises p").exits(0).says("7 kept, 2 to run");
+    basin.run("l1", "wait p --latest --timeout 2m").exits(0);
+    assert_eq!(basin.run("l1", "get map --best --latest").out, lines(1..=8));
     assert!(basin.run("l1", "flags --json").names().is_empty());
 }
 

@@ -1,0 +1,76 @@
+//! Corrections of a plan, which run only what they change.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Stuck, Submitted, Task};
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReviseQuery {
+    /// The id or name of the plan, or of one of its revisions.
+    pub plan: String,
+    /// The name of the corrected file.
+    pub file: String,
+    /// Only tell what would run.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// What a corrected file comes to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Revised {
+    /// The plan of the tasks that run. Absent for a dry run, or if there are none.
+    pub revision: Option<Submitted>,
+    /// In the file, and in the plans that follow it.
+    pub kept: u32,
+    pub to_run: u32,
+    /// Tasks that the file no longer has. They are cancelled.
+    pub dropped: u32,
+    /// The other plans that have tasks among those to run.
+    pub followers: Vec<Follower>,
+    pub warnings: Vec<String>,
+    /// The counts in words.
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Follower {
+    pub name: String,
+    pub tasks: u32,
+}
+
+/// A plan as it stands after all revisions, its own and those of the plans that it reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Revisions {
+    /// Just the plan itself, if nothing has revised it.
+    pub parts: Vec<Part>,
+    pub tasks: u32,
+    pub progress: Stuck,
+}
+
+/// The tasks of a plan or a revision that nothing has replaced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Part {
+    pub plan: String,
+    pub name: String,
+    /// What its tasks' names have after those in the planner's file. Empty unless it is a revision.
+    pub tag: String,
+    /// By index: from the first of each pair up to, but not including, the second.
+    pub ranges: Vec<[u32; 2]>,
+}
+
+impl Revisions {
+    /// Of the revisions that are in force.
+    pub fn names(&self) -> Vec<&str> {
+        self.parts.iter().filter(|part| !part.tag.is_empty()).map(|part| &*part.name).collect()
+    }
+}
+
+impl Part {
+    pub fn has(&self, task: &Task) -> bool {
+        let next = self.ranges.partition_point(|&[_, end]| end <= task.index);
+        self.ranges.get(next).is_some_and(|&[start, _]| start <= task.index)
+    }
+}

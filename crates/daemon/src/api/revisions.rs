@@ -1,0 +1,100 @@
+//! Correcting a plan, and following its corrections.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use corvid_api::{
+    Code, Follower, NameQuery, Part, PlanQuery, ReviseQuery, Revised, Revisions, View, words,
+};
+use corvid_core::node::inspect::{Inspector, Kin};
+use corvid_core::plan::{self, Fork, Plan};
+
+use super::extract::{self, Query};
+use super::refusal::{Refused, Result, invalid, refuse};
+use super::view::{self, Answer};
+use super::{Api, plans};
+
+/// Correct a plan
+///
+/// The body is its corrected file. The tasks that differ or have failed run as a new plan, with all that
+/// is built on them. Those that they replace are cancelled.
+#[utoipa::path(
+    post, path = "/v1/revisions", params(ReviseQuery),
+    request_body(content = String, content_type = "text/plain"),
+    responses((status = 200, body = Revised)),
+)]
+pub async fn revise(
+    State(api): State<Api>,
+    Query(ReviseQuery { plan, file, dry_run }): Query<ReviseQuery>,
+    body: Body,
+) -> Result<Json<Revised>> {
+    let _room = api.bulk_turn().await;
+    let (file, _) = api.read_plan(file, body).await?;
+    // Two revisions that were drafted from one state would be a fork.
+    let _turn = api.revising.lock().await;
+    let take = move |node: &Inspector| Ok((kin(node, &plan, Some(&file))?, file));
+    let drafted = api.study(false, take, |(kin, file), _| kin.revise(&file)).await?.answer;
+    let plan::Revised { plan, kept, to_run, dropped, followers, mut warnings } =
+        drafted.map_err(invalid)?;
+    let mut revision = None;
+    if let Some(plan) = plan.filter(|_| !dry_run) {
+        warnings.append(&mut revision.insert(api.submit(plan).await?.0).warnings);
+    }
+    let mut text = format!("{kept} kept, {to_run} to run");
+    if !followers.is_empty() {
+        let shares = followers.iter().map(|(name, tasks)| format!("{tasks} of plan {name}"));
+        text += &format!(" ({})", words::list(shares));
+    }
+    if dropped > 0 {
+        text += &format!(", {dropped} dropped");
+    }
+    let followers = followers.into_iter().map(|(name, tasks)| Follower { name, tasks }).collect();
+    Ok(Json(Revised { revision, kept, to_run, dropped, followers, warnings, text }))
+}
+
+/// Tell which tasks now stand for a plan's, and how far they have come
+#[utoipa::path(get, path = "/v1/revisions", params(PlanQuery), responses((status = 200, body = View<Revisions>)))]
+pub async fn revisions(
+    State(api): State<Api>,
+    Query(PlanQuery { plan, stale }): Query<PlanQuery>,
+) -> Answer<Revisions> {
+    let take = move |node: &Inspector| kin(node, &plan, None);
+    let latest = api.study(stale, take, |kin, _| kin.latest_by_plan()).await?.answer?;
+    let take = move |node: &Inspector| {
+        let (mut parts, mut states) = (Vec::new(), Vec::new());
+        for (id, tasks) in latest {
+            let (state, plan) = view::supplied_plan(node, &id.to_string())?;
+            parts.push(Part {
+                plan: id.to_string(),
+                name: plan.def().name.clone(),
+                tag: plan.def().revision().map_or(String::new(), |it| it.tag.clone()),
+                ranges: tasks.iter().map(|tasks| [tasks.start, tasks.end]).collect(),
+            });
+            states.push((state, tasks));
+        }
+        Ok((parts, states))
+    };
+    let counted = api.study(stale, take, |(parts, states), _| {
+        let tasks = parts.iter().flat_map(|part| &part.ranges).map(|[from, to]| to - from).sum();
+        Revisions { parts, tasks, progress: plans::count_stuck(&states) }
+    });
+    Ok(Json(counted.await?))
+}
+
+/// Name the dataset that has replaced this one, or else itself
+#[utoipa::path(get, path = "/v1/latest", params(NameQuery), responses((status = 200, body = View<String>)))]
+pub async fn latest(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<String> {
+    extract::check_names(std::slice::from_ref(&query.name))?;
+    api.view(query.stale, move |node| Ok(node.latest(&query.name)?)).await
+}
+
+fn kin(node: &Inspector, plan: &str, file: Option<&Plan>) -> Result<Kin> {
+    let absent = || refuse(Code::NotHere, format!("what {plan} revises has not reached this node"));
+    node.kin(view::defined_plan(node, plan)?.0.id, file).ok_or_else(absent)
+}
+
+impl From<Fork> for Refused {
+    fn from(fork: Fork) -> Self {
+        refuse(Code::Ambiguous, fork)
+    }
+}
