@@ -1,5 +1,6 @@
 //! What a fleet that is left in peace must get done.
 
+use corvid_audit::Derived;
 use corvid_core::Node;
 use corvid_core::fleet::Role;
 use corvid_core::ids::{Hash, NameKey, NodeId, PackId, PlanId, RunId, TaskId};
@@ -130,25 +131,41 @@ impl Group<'_> {
             if home.is_none() && self.has_quorum && scenario.faults.iter().any(is_recent) {
                 return Err(format!("no node took over {}", submission.plan.def().name));
             }
-            for index in 0..submission.plan.task_count() {
-                let cell = informed.ledger().task(TaskId { plan: id, index }).map(|cell| &**cell);
-                if cell.is_some_and(TaskCell::skipped) && self.is_void(&submission.plan.name(index))
-                {
-                    continue;
-                }
-                // Votes to give a task up bind, also if a late run ends well. It must then say so.
-                let stage = || Some(informed.inspect(0).task(TaskId { plan: id, index })?.stage);
-                if submission.plan.block(index).kind == FLAKY
-                    && cell.is_some_and(|cell| cell.is_given_up() || has_votes_to_give_up(cell))
-                    && matches!(stage(), Some(Stage::Failed | Stage::Disputed))
-                {
-                    continue;
-                }
-                let task = TaskId { plan: id, index };
-                if let Err(stuck) = self.check_task(submission, task, home) {
-                    let waits = Vec::from_iter(self.members().map(|it| it.inspect(0).wait(task)));
-                    return Err(format!("{stuck}; it waits for {waits:?}; its state is {cell:?}"));
-                }
+            self.check_plan(submission, id, informed, home)?;
+        }
+        for Derived { place, id, plan, node, at } in self.world.audit().derived_plans() {
+            let Some(informed) = self.members().find(|node| knows(node, id)) else { continue };
+            let submission =
+                Submission { at, handed_in: at, node, plan, ..scenario.submissions[0].clone() };
+            self.check_plan(&submission, id, informed, self.world.audit().home_of(place))?;
+        }
+        Ok(())
+    }
+
+    fn check_plan(
+        &self,
+        submission: &Submission,
+        id: PlanId,
+        informed: &Node,
+        home: Option<NodeId>,
+    ) -> Result<(), String> {
+        for index in 0..submission.plan.task_count() {
+            let cell = informed.ledger().task(TaskId { plan: id, index }).map(|cell| &**cell);
+            if cell.is_some_and(TaskCell::skipped) && self.is_void(&submission.plan.name(index)) {
+                continue;
+            }
+            // Votes to give a task up bind, also if a late run ends well. It must then say so.
+            let stage = || Some(informed.inspect(0).task(TaskId { plan: id, index })?.stage);
+            if submission.plan.block(index).kind == FLAKY
+                && cell.is_some_and(|cell| cell.is_given_up() || has_votes_to_give_up(cell))
+                && matches!(stage(), Some(Stage::Failed | Stage::Disputed))
+            {
+                continue;
+            }
+            let task = TaskId { plan: id, index };
+            if let Err(stuck) = self.check_task(submission, task, home) {
+                let waits = Vec::from_iter(self.members().map(|it| it.inspect(0).wait(task)));
+                return Err(format!("{stuck}; it waits for {waits:?}; its state is {cell:?}"));
             }
         }
         Ok(())

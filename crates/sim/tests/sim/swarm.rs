@@ -42,7 +42,7 @@ fives! {
         wide_025 25 wide_030 30 wide_035 35 wide_040 40 wide_045 45
         wide_050 50 wide_055 55 wide_060 60 wide_065 65 wide_070 70;
     REACTING_SEEDS.start =>
-        reacting_000 0 reacting_010 10;
+        reacting_000 0;
     FIRST_SLEEPY_SEED =>
         sleepy_000 0 sleepy_005 5 sleepy_010 10;
 }
