@@ -6,10 +6,9 @@ use corvid_core::ids::NodeId;
 use corvid_core::io::Notice;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::swarm::REACTING_SEEDS;
+use corvid_sim::swarm::{Case, REACTING_SEEDS};
 use corvid_sim::{Script, Simulation};
 
-use crate::swarm::quickest;
 use crate::{FAST, Outcome, audited};
 
 const ALL: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
@@ -89,7 +88,9 @@ fn the_audit_objects_to_an_edition_of_results_that_nobody_accepted() -> Outcome 
 #[test]
 fn the_swarm_has_editions_and_revisions_accepted() {
     let mut unseen = vec!["@e", "@r"];
-    for case in quickest(REACTING_SEEDS) {
+    let mut cases = Vec::from_iter(REACTING_SEEDS.take(40).map(Case::new));
+    cases.sort_by_key(Case::effort);
+    for case in cases {
         let plans = case.run().unwrap().by_plan;
         unseen.retain(|tag| {
             !plans.iter().any(|(name, it)| name.contains(tag) && it.tally.accepted > 0)
