@@ -227,9 +227,8 @@ class Client:
         dry_run: bool = False,
     ) -> Revised:
         """Runs the tasks that differ or have failed, and all that is built on them."""
-        return cast(
-            Revised, self._send_plan("revisions", corrected, plan=plan, dry_run=dry_run)
-        )
+        path = "revisions/preview" if dry_run else "revisions"
+        return cast(Revised, self._send_plan(path, corrected, plan=plan))
 
     def revisions(self, plan: str) -> View[Revisions]:
         """Which tasks now stand for the plan's, and how far they have come."""

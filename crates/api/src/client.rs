@@ -182,6 +182,14 @@ impl Client {
         json(self.request(Method::POST, &["revisions"]).query(query).body(text)).await
     }
 
+    pub async fn preview_revision(
+        &self,
+        query: &ReviseQuery,
+        text: impl Into<Body>,
+    ) -> Result<Revised> {
+        json(self.request(Method::POST, &["revisions", "preview"]).query(query).body(text)).await
+    }
+
     pub async fn revisions(&self, query: &PlanQuery) -> Result<View<Revisions>> {
         self.ask(&["revisions"], query).await
     }

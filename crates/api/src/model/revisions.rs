@@ -13,9 +13,6 @@ pub struct ReviseQuery {
     pub plan: String,
     /// The name of the corrected file.
     pub file: String,
-    /// Only tell what would run.
-    #[serde(default)]
-    pub dry_run: bool,
 }
 
 /// What a corrected file comes to.

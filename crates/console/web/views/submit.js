@@ -26,8 +26,8 @@ export async function submitView(source) {
     if (isOfCheck) teller(event.currentTarget)(() => null);
   };
   const teller = (form) => (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
-  const revise = async (plan, file, bytes, dry_run) => {
-    const revised = await source.post("revisions", { plan, file, dry_run }, bytes);
+  const revise = async (call, plan, file, bytes) => {
+    const revised = await source.post(call, { plan, file }, bytes);
     return () => revisionReceipt(revised);
   };
   const check = async ({ currentTarget: { form } }) => {
@@ -38,7 +38,7 @@ export async function submitView(source) {
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
-      if (asked.revises) return tell(await revise(asked.revises, file, bytes, true));
+      if (asked.revises) return tell(await revise("revisions/preview", asked.revises, file, bytes));
       const checked = await source.post("plans/check", { file }, bytes);
       tell(() => [verdictOn(checked), previewLines(checked)]);
     } catch (error) {
@@ -54,7 +54,7 @@ export async function submitView(source) {
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
-      if (asked.revises) return tell(await revise(asked.revises, file, bytes, false));
+      if (asked.revises) return tell(await revise("revisions", asked.revises, file, bytes));
       const plan = await source.post("plans", { file }, bytes);
       if (draft === asked) {
         draft = { format: draft.format };

@@ -41,8 +41,12 @@ pub fn run(args: Args) -> Outcome {
         let file = args.file.to_string_lossy();
         let text = planner::read_text(&args.file)?;
         if let Some(plan) = args.revises {
-            let query = ReviseQuery { plan, file: file.into(), dry_run: args.dry_run };
-            return show_revised(output, &client.revise(&query, text).await?);
+            let query = ReviseQuery { plan, file: file.into() };
+            let revised = match args.dry_run {
+                true => client.preview_revision(&query, text).await?,
+                false => client.revise(&query, text).await?,
+            };
+            return show_revised(output, &revised);
         }
         let submitted = client.submit(&file, text).await?;
         // The plan is taken by now, so a failure to get its outlook must not read as a refusal.

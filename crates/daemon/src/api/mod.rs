@@ -172,6 +172,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(orders::redo))
         .routes(routes!(editions::editions, editions::make_edition))
         .routes(routes!(revisions::revisions, revisions::revise))
+        .routes(routes!(revisions::preview_revision))
         .routes(routes!(revisions::latest))
         .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))

@@ -25,8 +25,31 @@ use super::{Api, plans};
 )]
 pub async fn revise(
     State(api): State<Api>,
-    Query(ReviseQuery { plan, file, dry_run }): Query<ReviseQuery>,
+    Query(query): Query<ReviseQuery>,
     body: Body,
+) -> Result<Json<Revised>> {
+    take_file(api, query, body, false).await
+}
+
+/// Tell what a corrected file would run, and change nothing
+#[utoipa::path(
+    post, path = "/v1/revisions/preview", params(ReviseQuery),
+    request_body(content = String, content_type = "text/plain"),
+    responses((status = 200, body = Revised)),
+)]
+pub async fn preview_revision(
+    State(api): State<Api>,
+    Query(query): Query<ReviseQuery>,
+    body: Body,
+) -> Result<Json<Revised>> {
+    take_file(api, query, body, true).await
+}
+
+async fn take_file(
+    api: Api,
+    ReviseQuery { plan, file }: ReviseQuery,
+    body: Body,
+    dry_run: bool,
 ) -> Result<Json<Revised>> {
     let _room = api.bulk_turn().await;
     let (file, _) = api.read_plan(file, body).await?;

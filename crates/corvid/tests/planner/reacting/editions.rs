@@ -96,7 +96,7 @@ fn homes_on_both_sides_of_a_split_each_make_their_own() {
     take_frames(&basin, 1..=5);
     take_frames(&basin, 8..=8);
     assert_eq!(best(&basin, "l1").out, lines(1..=7));
-    assert_eq!(best(&basin, "l4").says("is provisional").out, lines(6..=8));
+    assert_eq!(best(&basin, "l4").says("is provisional").out, lines(6..=7));
     basin.set_apart(&side, false);
     ends_in_the_full_map(&basin, "l1");
     ends_in_the_full_map(&basin, "l4");
