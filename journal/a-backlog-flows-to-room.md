@@ -1,5 +1,7 @@
 # A backlog flows to room
 
+[What the small cases hid](what-the-small-cases-hid.md) has the full run of these rules, and later ones.
+
 This goes on from [a team's runway](a-teams-runway.md), whose full run of seed 41 refused 0.9% of all items. The aim is under 0.3% in seeds 41 and 42, which is 43 GB in each.
 All figures are simulated, one run each, and every audit was clean. **They are from cut-down cases that the rules were tuned on. The full runs had not ended.**
 

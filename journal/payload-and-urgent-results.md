@@ -19,6 +19,8 @@ The last two limits keep a plan that is all of priority 9 from flooding the flee
 
 ## Payload: the aim of 3.5 times the raw data is missed
 
+[Where the payload goes](where-the-payload-goes.md) has a full account, and a later trial.
+
 About a tenth of all payload is saved raw data that passes between rovers: as a third copy after twelve hours, as a spill to a lighter
 neighbour, or from a rover that has yet to meet a lander. The rule that was tried lets such a pack wait for 36 hours where there is room.
 The refusals are those of case A in [a backlog flows to room](a-backlog-flows-to-room.md), in which one team is short of links for 18 sols.
