@@ -5,7 +5,6 @@
 use std::error::Error;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use corvid_core::Node;
 use corvid_core::fleet::Role;
@@ -13,8 +12,8 @@ use corvid_core::ids::{NodeId, StartId};
 use corvid_core::io::Boot;
 use corvid_core::ledger::Shard;
 use corvid_core::record::Record;
-use corvid_core::time::SOL;
-use corvid_core::vault::NoVault;
+use corvid_core::time::{HOUR, SOL};
+use corvid_core::vault::Vault;
 use corvid_formats::Scenario;
 use corvid_sim::{Options, Simulation};
 
@@ -34,30 +33,30 @@ fn encode(record: &Record) -> Vec<u8> {
     postcard::to_stdvec(record).expect("every record has an encoding")
 }
 
-/// The heap and the items in memory of a node that is started on this one's disk.
+/// The heap and the items in memory of a node, an hour after its start on this one's disk.
 /// Simulated nodes share manifests and cells, so a running one cannot be weighed.
 fn weigh(world: &Simulation, id: NodeId) -> (usize, usize) {
-    let (scenario, disk) = (world.scenario(), world.disk(id));
+    let (scenario, (vault, records)) = (world.scenario(), world.disk(id).open(Record::clone));
+    // The simulated index sorts its names when it is first asked, and is no part of the node.
+    vault.entries(("", None));
     let boot = Boot {
         fleet: scenario.fleet.clone(),
         forecast: scenario.forecast.clone(),
         start: StartId { node: id, ..StartId::default() },
         wall: world.now(),
         data_scale: 1,
-        vault: Arc::new(NoVault),
+        vault,
         limits: Default::default(),
     };
     let policy = corvid_policy::by_name(corvid_policy::DEFAULT).expect("it is the default");
-    let is_loaded = |it: &Record| !disk.is_stowed(it) && !matches!(it, Record::Page(..));
     let mut started = None;
     let counts = allocation_counter::measure(|| {
-        let records = disk.records().filter(|record| is_loaded(record));
-        let records = records.map(|record| match record {
-            // A real node leaves its bytes on disk.
-            Record::Volume(..) => record.clone(),
-            _ => postcard::from_bytes(&encode(record)).expect("it was encoded"),
-        });
-        started.insert(Node::start(boot, policy, records.collect())).poll(0);
+        let copy = |record| postcard::from_bytes(&encode(record)).expect("it was encoded");
+        let node = started.insert(Node::start(boot, policy, records.iter().map(copy).collect()));
+        let mut now = 0;
+        while now < HOUR {
+            now = node.poll(now).wake_at.max(now + 1);
+        }
     });
     let items = started.map_or(0, |node| node.inspect(0).items_in_memory());
     (counts.bytes_current.try_into().unwrap_or(0), items)

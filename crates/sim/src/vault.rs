@@ -8,9 +8,12 @@ use corvid_core::book::{Book, Pages, SharedPage};
 use corvid_core::ids::{NameKey, PackId};
 use corvid_core::ledger::cabinet::Volume;
 use corvid_core::pack::SharedManifest;
+use corvid_core::record::Record;
 use corvid_core::vault::{Entry, Inventory, PackSet, Vault};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use crate::disk::Disk;
 
 /// Short, so that small tests read more than one page.
 const PAGE: usize = 16;
@@ -38,6 +41,25 @@ impl Tables {
             self.by_name.extend(pack.items.iter().map(|item| (item.name.clone(), pack.id)));
         }
         &self.by_name
+    }
+}
+
+impl Disk {
+    /// What a start is given: the index, and a `copy` of each record that is not in it.
+    pub fn open(&self, copy: impl Fn(&Record) -> Record) -> (Arc<Index>, Vec<Record>) {
+        let (index, mut records) = (Index::default(), Vec::new());
+        for record in self.records().filter(|record| !self.is_stowed(record)) {
+            match copy(record) {
+                Record::Page(pack, page) => index.add_page(pack, &page),
+                Record::Volume(number, volume) => {
+                    index.set_volume(number, Some(&volume));
+                    records.push(Record::Volume(number, volume.without_body().into()));
+                }
+                record => records.push(record),
+            }
+        }
+        self.stowed_packs().for_each(|pack| index.add(pack));
+        (index.into(), records)
     }
 }
 

@@ -83,21 +83,7 @@ impl World {
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, start) = (self.now(), StartId { node: id, nonce: self.hosts[id].rng.random() });
         let host = &self.hosts[id];
-        let records = host.disk.records().filter(|record| !host.disk.is_stowed(record));
-        let mut records: Vec<_> = records.map(|record| self.reread(record)).collect();
-        let vault = Arc::new(Index::default());
-        records.retain(|record| {
-            let Record::Page(pack, page) = record else { return true };
-            vault.add_page(*pack, page);
-            false
-        });
-        for record in &mut records {
-            if let Record::Volume(number, volume) = record {
-                vault.set_volume(*number, Some(volume));
-                *volume = volume.without_body().into();
-            }
-        }
-        host.disk.stowed_packs().for_each(|pack| vault.add(pack));
+        let (vault, records) = host.disk.open(|record| self.reread(record));
         let boot = Boot {
             fleet: self.setting.scenario.fleet.clone(),
             forecast: self.setting.scenario.forecast.clone(),

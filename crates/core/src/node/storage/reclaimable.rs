@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::ids::PackId;
+use crate::ledger::SeriesId;
+use crate::ledger::shard::SERIES_PACKS;
 use crate::recount::{Outcome, agrees};
 use crate::sync::sweeps::Ticket;
 use crate::vault::PackSet;
@@ -34,14 +36,48 @@ pub struct Entry {
     pub awaits_only_sweeps: bool,
 }
 
+/// While a lost node holds up the sweeps, this has every pack that was released since. So it is kept by
+/// series, in which most packs differ only in size.
 #[derive(Debug, Default)]
 pub struct Reclaimable {
-    entries: FxHashMap<PackId, Entry>,
-    by_class: BTreeSet<(Class, PackId)>,
-    by_ticket: BTreeSet<(Ticket, PackId)>,
-    /// Those of them that have been judged since it was last asked whether they are spent.
+    series: FxHashMap<SeriesId, Series>,
+    by_class: BTreeSet<(Class, SeriesId)>,
+    by_ticket: BTreeSet<(Ticket, SeriesId)>,
+    /// Those that await only sweeps, and have been judged since it was last asked whether they are spent.
     unspent: PackSet,
     bytes: Bytes,
+}
+
+#[derive(Debug, Default)]
+struct Series {
+    groups: Vec<Group>,
+    /// Of each pack in any group, in the order of their ids.
+    sizes: Vec<u64>,
+}
+
+/// Packs of one series with the same entry, but for its bytes.
+#[derive(Clone, Copy, Debug)]
+struct Group {
+    entry: Entry,
+    /// A [`bit`] for each.
+    members: u128,
+}
+
+const _: () = assert!(SERIES_PACKS == u128::BITS);
+
+fn bit(pack: PackId) -> u128 {
+    1 << (pack.seq % SERIES_PACKS)
+}
+
+impl Series {
+    fn members(&self, test: impl Fn(&Entry) -> bool) -> u128 {
+        self.groups.iter().filter(|it| test(&it.entry)).fold(0, |all, it| all | it.members)
+    }
+
+    /// Where the pack's size is, or belongs.
+    fn place(&self, pack: PackId) -> usize {
+        (self.members(|_| true) & (bit(pack) - 1)).count_ones() as usize
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,54 +109,93 @@ impl Reclaimable {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.series.is_empty()
     }
 
-    pub fn get(&self, pack: PackId) -> Option<&Entry> {
-        self.entries.get(&pack)
+    pub fn get(&self, pack: PackId) -> Option<Entry> {
+        let series = self.series.get(&SeriesId::of(pack))?;
+        let group = series.groups.iter().find(|it| it.members & bit(pack) != 0)?;
+        Some(Entry { bytes: series.sizes[series.place(pack)], ..group.entry })
     }
 
     pub fn contains(&self, pack: PackId) -> bool {
-        self.entries.contains_key(&pack)
+        self.series.get(&SeriesId::of(pack)).is_some_and(|it| it.members(|_| true) & bit(pack) != 0)
     }
 
     pub fn insert(&mut self, pack: PackId, entry: Entry) {
         self.remove(pack);
-        self.entries.insert(pack, entry);
-        self.by_class.insert((entry.class, pack));
-        if let Some(ticket) = entry.due() {
-            self.by_ticket.insert((ticket, pack));
-            self.unspent.insert(pack);
+        let (id, shared) = (SeriesId::of(pack), Entry { bytes: 0, ..entry });
+        let series = self.series.entry(id).or_default();
+        series.sizes.reserve_exact(1);
+        series.sizes.insert(series.place(pack), entry.bytes);
+        if let Some(group) = series.groups.iter_mut().find(|it| it.entry == shared) {
+            group.members |= bit(pack);
+        } else {
+            series.groups.reserve_exact(1);
+            series.groups.push(Group { entry: shared, members: bit(pack) });
+            self.by_class.insert((entry.class, id));
+            self.by_ticket.extend(entry.due().map(|ticket| (ticket, id)));
         }
+        self.unspent.extend(entry.due().map(|_| pack));
         *self.bytes.of(entry.class) += entry.bytes;
     }
 
     /// Tells whether it was there.
     pub fn remove(&mut self, pack: PackId) -> bool {
-        let Some(entry) = self.entries.remove(&pack) else { return false };
-        self.by_class.remove(&(entry.class, pack));
-        if let Some(ticket) = entry.due() {
-            self.by_ticket.remove(&(ticket, pack));
-            self.unspent.remove(pack);
+        let (Some(entry), id) = (self.get(pack), SeriesId::of(pack)) else { return false };
+        let series = self.series.get_mut(&id).expect("it has the pack");
+        series.sizes.remove(series.place(pack));
+        series.groups.iter_mut().for_each(|group| group.members &= !bit(pack));
+        series.groups.retain(|group| group.members != 0);
+        if series.members(|it| it.class == entry.class) == 0 {
+            self.by_class.remove(&(entry.class, id));
         }
+        if let Some(ticket) =
+            entry.due().filter(|_| series.members(|it| it.due() == entry.due()) == 0)
+        {
+            self.by_ticket.remove(&(ticket, id));
+        }
+        if series.groups.is_empty() {
+            self.series.remove(&id);
+        }
+        self.unspent.remove(pack);
         *self.bytes.of(entry.class) -= entry.bytes;
         true
     }
 
+    fn packs_in(
+        &self,
+        id: SeriesId,
+        test: impl Fn(&Entry) -> bool,
+    ) -> impl Iterator<Item = PackId> {
+        let members = self.series[&id].members(test);
+        let packs =
+            (0..SERIES_PACKS).map(move |k| PackId { start: id.start, seq: id.packs().start + k });
+        packs.filter(move |&pack| members & bit(pack) != 0)
+    }
+
+    fn packs_from(&self, first: Class) -> impl Iterator<Item = (Class, PackId)> {
+        self.by_class.range((first, SeriesId::of(PackId::default()))..).flat_map(|&(class, id)| {
+            self.packs_in(id, move |it| it.class == class).map(move |pack| (class, pack))
+        })
+    }
+
     /// In the order in which they go for room.
     pub fn packs(&self) -> impl Iterator<Item = (Class, PackId)> {
-        self.by_class.iter().copied()
+        self.packs_from(Class::Done(0))
     }
 
     /// The sizes of the undrained packs with a lower id, in the order in which they go.
     pub fn undrained_before(&self, pack: PackId) -> impl Iterator<Item = u64> {
-        let before = (Class::Undrained, PackId::default())..(Class::Undrained, pack);
-        self.by_class.range(before).map(|(_, pack)| self.entries[pack].bytes)
+        let before =
+            self.packs_from(Class::Undrained).take_while(move |&it| it < (Class::Undrained, pack));
+        before.filter_map(|(_, pack)| Some(self.get(pack)?.bytes))
     }
 
     /// The pack that the sweeps let go first.
     pub fn next_due(&self) -> Option<(Ticket, PackId)> {
-        self.by_ticket.first().copied()
+        let &(ticket, id) = self.by_ticket.first()?;
+        Some((ticket, self.packs_in(id, |it| it.due() == Some(ticket)).next()?))
     }
 
     pub fn next_unspent(&self) -> Option<PackId> {
@@ -133,13 +208,19 @@ impl Reclaimable {
     }
 
     pub fn check_invariants(&self) -> Outcome {
-        let mut bytes = Bytes::default();
-        for entry in self.entries.values() {
-            *bytes.of(entry.class) += entry.bytes;
+        let (mut bytes, mut by_ticket, mut count) = (Bytes::default(), BTreeSet::new(), 0);
+        for (class, pack) in self.packs() {
+            let entry = self.get(pack).ok_or("lists a reclaimable pack that has no entry")?;
+            *bytes.of(class) += entry.bytes;
+            by_ticket.extend(entry.due().map(|ticket| (ticket, SeriesId::of(pack))));
+            count += 1;
         }
         agrees("its reclaimable bytes", self.bytes, bytes)?;
-        agrees("its reclaimable packs", self.by_class.len(), self.entries.len())?;
-        let due = self.entries.values().filter_map(Entry::due).count();
-        agrees("its packs that await sweeps", self.by_ticket.len(), due)
+        agrees(
+            "its reclaimable packs",
+            count,
+            self.series.values().map(|it| it.sizes.len()).sum(),
+        )?;
+        agrees("its packs that await sweeps", &self.by_ticket, &by_ticket)
     }
 }
