@@ -26,10 +26,6 @@ impl<K: Eq + Hash, V> Lookups<K, V> {
         self.0.as_mut().get_mut(key).map(|kept| &mut kept.1)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.0.as_mut().iter_mut().map(|(key, kept)| (key, &mut kept.1))
-    }
-
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.0.as_mut().remove(key).map(|kept| kept.1)
     }

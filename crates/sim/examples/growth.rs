@@ -36,7 +36,7 @@ fn encode(record: &Record) -> Vec<u8> {
 /// The heap and the items in memory of a node, an hour after its start on this one's disk.
 /// Simulated nodes share manifests and cells, so a running one cannot be weighed.
 fn weigh(world: &Simulation, id: NodeId) -> (usize, usize) {
-    let (scenario, (vault, records)) = (world.scenario(), world.disk(id).open(Record::clone));
+    let (scenario, (vault, records)) = (world.scenario(), world.disk(id).open(None, Record::clone));
     // The simulated index sorts its names when it is first asked, and is no part of the node.
     vault.entries(("", None));
     let boot = Boot {

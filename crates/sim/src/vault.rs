@@ -46,17 +46,27 @@ impl Tables {
 
 impl Disk {
     /// What a start is given: the index, and a `copy` of each record that is not in it.
-    pub fn open(&self, copy: impl Fn(&Record) -> Record) -> (Arc<Index>, Vec<Record>) {
-        let (index, mut records) = (Index::default(), Vec::new());
+    ///
+    /// It takes over the book of an `earlier` index that has the same pages, as a real start does.
+    pub fn open(
+        &self,
+        earlier: Option<&Index>,
+        copy: impl Fn(&Record) -> Record,
+    ) -> (Arc<Index>, Vec<Record>) {
+        let (index, mut records, mut pages) = (Index::default(), Vec::new(), Vec::new());
         for record in self.records().filter(|record| !self.is_stowed(record)) {
             match copy(record) {
-                Record::Page(pack, page) => index.add_page(pack, &page),
+                Record::Page(pack, page) => pages.push((pack, page)),
                 Record::Volume(number, volume) => {
                     index.set_volume(number, Some(&volume));
                     records.push(Record::Volume(number, volume.without_body().into()));
                 }
                 record => records.push(record),
             }
+        }
+        match earlier.filter(|it| it.has_just(&pages)) {
+            Some(earlier) => index.tables().pages = std::mem::take(&mut earlier.tables().pages),
+            None => pages.iter().for_each(|(pack, page)| index.add_page(*pack, page)),
         }
         self.stowed_packs().for_each(|pack| index.add(pack));
         (index.into(), records)
@@ -70,6 +80,14 @@ impl Index {
 
     pub fn reads(&self) -> u64 {
         self.tables().reads
+    }
+
+    fn has_just(&self, pages: &[(PackId, SharedPage)]) -> bool {
+        let own = &self.tables().pages;
+        own.packs().len() == pages.len()
+            && pages
+                .iter()
+                .all(|(pack, page)| own.page(*pack).is_some_and(|it| Arc::ptr_eq(&it, page)))
     }
 
     pub fn add_page(&self, pack: PackId, page: &SharedPage) {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use corvid_audit::Clock;
 use corvid_audit::costs::Cost;
@@ -36,6 +37,7 @@ pub struct Host {
     pub step_hash: Option<StepHash>,
 
     pub process: Option<Process>,
+    pub last_index: Option<Arc<crate::vault::Index>>,
     pub disk: Disk,
     pub(super) old_disks: BTreeMap<Millis, Disk>,
     pub(super) items: Items,
@@ -95,6 +97,7 @@ impl Host {
             tally: Tally::default(),
             step_hash: options.hash_steps.then(StepHash::default),
             process: None,
+            last_index: None,
             disk: Disk::default(),
             old_disks: BTreeMap::new(),
             items: scenario.production.items(id),

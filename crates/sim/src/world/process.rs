@@ -83,7 +83,8 @@ impl World {
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, start) = (self.now(), StartId { node: id, nonce: self.hosts[id].rng.random() });
         let host = &self.hosts[id];
-        let (vault, records) = host.disk.open(|record| self.reread(record));
+        let (vault, records) =
+            host.disk.open(host.last_index.as_deref(), |record| self.reread(record));
         let boot = Boot {
             fleet: self.setting.scenario.fleet.clone(),
             forecast: self.setting.scenario.forecast.clone(),
@@ -97,7 +98,7 @@ impl World {
             corvid_policy::by_name(&self.setting.options.policy).expect("checked at the start");
         self.hosts[id].process = Some(Process {
             node: Node::start(boot, policy, records),
-            vault,
+            vault: vault.clone(),
             start,
             clock: Clock::start(now, host.drift_ppm),
             backlog: None,
@@ -114,6 +115,7 @@ impl World {
             poll_is_due: false,
             idle_polls: 0,
         });
+        self.hosts[id].last_index = Some(vault);
         self.observe(id, Evidence::Started(start));
         self.stimulate(id, Stimulus::MeasureDisk);
         self.stimulate(id, Stimulus::Scrub);

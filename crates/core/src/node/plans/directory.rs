@@ -155,9 +155,9 @@ impl Directory {
         self.plans.get_mut(id).or_else(|| self.filed.get_mut(*id))
     }
 
-    /// Those in memory, and the filed ones that have been looked up lately, in no order.
+    /// Those that are not filed.
     pub fn loaded_mut(&mut self) -> impl Iterator<Item = (&PlanId, &mut Known)> {
-        self.plans.iter_mut().chain(self.filed.lookups.iter_mut())
+        self.plans.iter_mut()
     }
 
     pub fn open(&self) -> impl Iterator<Item = (PlanId, &Known)> {

@@ -118,6 +118,6 @@ impl StorageMut<'_> {
 }
 
 /// A cancelled task holds nothing back. A failed one does, since it may be retried.
-fn may_run(cell: &TaskCell) -> bool {
+pub(super) fn may_run(cell: &TaskCell) -> bool {
     !cell.is_over() && !cell.cancelled()
 }

@@ -4,6 +4,7 @@
 
 mod announced;
 mod filing;
+mod parking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -70,6 +71,7 @@ pub struct Releases {
     held_back: PackSet,
     retried: PackSet,
     next_retry: Millis,
+    parked: parking::Parked,
     /// For each released pack that has been held, the rank of a release that came just after that.
     pub(super) last_held: FxHashMap<PackId, u32>,
     /// For each plan, the cancelled and skipped tasks that would hold these reclaimable packs if they came back.
@@ -306,6 +308,7 @@ impl StorageMut<'_> {
     pub(super) fn review_holds(&mut self) {
         self.review_pins();
         self.give_up_lost_holds();
+        self.review_parked();
         let is_due =
             self.cx.now >= self.storage.releases.next_retry || !self.storage.is_roomy(self.cx);
         let (releases, ledger) = (&mut self.storage.releases, &self.cx.ledger);
@@ -361,6 +364,7 @@ impl StorageMut<'_> {
                 let [quick, slow] =
                     [ITEM_STOWED, ITEM_STOWED_SLOWLY].map(|it| self.work_of(pack, it));
                 work += if self.judge(pack) || fresh.is_none() { slow } else { quick };
+                self.park_if_stuck(pack);
             }
         }
         let Releases { unjudged, early, .. } = &mut self.storage.releases;

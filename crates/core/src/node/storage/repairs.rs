@@ -27,6 +27,9 @@ const PATIENCE: Millis = MINUTE;
 /// Rovers come and go all the time, and seldom get a pack whose keeper is merely overdue.
 const PATIENCE_AMONG_ROVERS: Millis = 20 * MINUTE;
 
+/// While every pack can wait and none is taken, the looks come ever more seldom, down to this.
+const LONGEST_REST: Millis = 20 * MINUTE;
+
 #[derive(Debug, Default)]
 pub struct Repairs {
     waiting: PackSet,
@@ -36,6 +39,8 @@ pub struct Repairs {
     next: PackId,
     awake: BTreeMap<PackId, Awake>,
     next_turn: Millis,
+    /// Since when that has been so, and when the next look is then due.
+    idle: Option<(Millis, Millis)>,
     pub(super) losses: Losses,
 }
 
@@ -74,9 +79,12 @@ impl Repairs {
 impl StorageMut<'_> {
     pub fn repair_in_time(&mut self) {
         self.storage.repairs.losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
-        if self.storage.repairs.waiting.is_empty()
-            || !self.cx.is_due(self.storage.repairs.next_turn)
-        {
+        if self.storage.repairs.waiting.is_empty() {
+            self.storage.repairs.idle = None;
+            return;
+        }
+        let rest = self.storage.repairs.idle.filter(|_| !self.is_endangered_pack_waiting());
+        if !self.cx.is_due(self.storage.repairs.next_turn.max(rest.map_or(0, |(_, until)| until))) {
             return;
         }
         if self.storage.repairs.room(&self.cx.limits) == 0 {
@@ -122,11 +130,13 @@ impl StorageMut<'_> {
         let among_rovers =
             self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
         let may_linger = among_rovers && !self.is_endangered_pack_waiting();
+        let mut is_idle = true;
         for (pack, entry @ Awake { woken, can_wait, .. }) in
             std::mem::take(&mut self.storage.repairs.awake)
         {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
             let at_rest = self.cx.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
+            is_idle &= can_wait && !at_rest && !moving.contains(&pack);
             let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
             if moving.contains(&pack)
@@ -138,5 +148,8 @@ impl StorageMut<'_> {
                 self.stow(pack);
             }
         }
+        let (now, idle) = (self.cx.now, &mut self.storage.repairs.idle);
+        let since = idle.map_or(now, |(since, _)| since);
+        *idle = is_idle.then_some((since, now + ((now - since) / 4).min(LONGEST_REST)));
     }
 }
