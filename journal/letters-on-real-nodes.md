@@ -29,3 +29,4 @@ A model that had not written [letters](letters.md) ran fleets of three to seven 
 A `retry` from Earth seemed lost, as the task still read `failed`. Its logs showed that it had run again, and that the sandbox had refused it a file.
 
 The age of news has since been mended: postmarks are saved with the clocks that they date. Its known-issue test is now an ordinary one.
+An archive now [keeps room](urgent-results-for-earth.md#an-archives-room) for deliveries and fetches.

@@ -4,6 +4,8 @@ Relays carry a few percent of what a fleet makes, yet every result went to the n
 rows, and routes, the ceiling and the roofline took every contact for two-way. The target was 98% of the roofline in `gen --regime earth`, on Mars and
 for the hazard maps on Earth. **Mars is about there, and Earth is not.**
 
+[A later trace](urgent-results-for-earth.md) replaces the figures and guesses below.
+
 ## Figures
 
 One sol, one run each. The roofline equals the ceiling in all six cases. These seeds were also used to choose between the designs.
