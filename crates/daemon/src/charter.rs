@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use corvid_core::fleet::Fleet;
-use corvid_formats::{Source, parse_fleet};
+use corvid_formats::{Source, parse_fleet, parse_kind};
 use corvid_link::{Authority, Credentials, KeyError};
 use corvid_mail::PublicKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::bundles::Depot;
 use crate::places::{self, Places};
 use crate::settings::Timestamp;
 
@@ -54,6 +55,28 @@ pub struct Terms {
     /// The key to which each node's letters are encrypted.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub keys: BTreeMap<String, PublicKey>,
+    /// The hash of each bundle's recipe, by its kind or by the [key](Earlier::key) of its version.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub bundles: BTreeMap<String, String>,
+    /// The latest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Earlier>,
+}
+
+/// A version of a kind that open tasks may still name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Earlier {
+    pub kind: String,
+    pub version: String,
+    /// The kind's table, as TOML, a line at a time. A string of several lines would lose its blank ones.
+    pub keys: Vec<String>,
+}
+
+impl Earlier {
+    /// Its name among the fleet's kinds.
+    pub fn key(&self) -> String {
+        format!("{}@{}", self.kind, self.version)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +124,7 @@ pub struct Charter {
     /// took for an old one when this charter came, each with that program's stamp.
     pub outdated: BTreeMap<String, i64>,
     pub notes: Notes,
+    pub(crate) depot: Depot,
     signed: String,
     signature: String,
 }
@@ -114,11 +138,22 @@ impl Charter {
         let notes: Notes = read_marked(source, NOTED)?;
         fleet.founders = terms.founders.or(notes.founders).unwrap_or(fleet.founders);
         places::apply(notes.places.as_ref().or(terms.places.as_ref()), &mut fleet);
+        for earlier in &terms.earlier {
+            let kind = parse_kind(&Source::new(source.path(), &earlier.keys.join("\n")), &fleet)?;
+            fleet.kinds.insert(earlier.key(), kind);
+        }
+        let depot = Depot::beside(source.path());
+        for (name, kind) in &mut fleet.kinds {
+            if let Some(bundle) = terms.bundles.get(name) {
+                depot.resolve(kind, bundle);
+            }
+        }
         Ok(Self {
             fleet,
             terms,
             outdated: read_marked(source, OUTDATED)?,
             notes,
+            depot,
             signed,
             signature: marked(source.text(), SIGNATURE).trim().into(),
         })

@@ -7,6 +7,7 @@
 
 mod allocator;
 mod api;
+pub mod bundles;
 pub mod charter;
 mod checkpoints;
 mod clearing;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use corvid_core::fleet::Kind;
+use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
@@ -104,6 +105,9 @@ impl Guard {
     /// A signed hash is of the program alone.
     fn files(&self, name: &str) -> Vec<PathBuf> {
         let Some(kind) = self.charter.fleet.kinds.get(name) else { return Vec::new() };
+        if let Some(bundle) = self.charter.terms.bundles.get(name) {
+            return [self.charter.depot.mark(bundle)].into_iter().chain(path(kind)).collect();
+        }
         let mut files = Vec::from_iter(path(kind));
         if !self.charter.terms.programs.contains_key(name) {
             files.extend(named_paths(kind));
@@ -127,7 +131,18 @@ impl Guard {
         if self.verified.lock().get(name) == Some(identities) {
             return None;
         }
-        if !path(kind).is_some_and(|path| path.is_file()) {
+        let bundle = self.charter.terms.bundles.get(name);
+        if let Some(cause) = bundle.and_then(|bundle| self.charter.depot.examine(bundle)) {
+            return Some(cause.into());
+        } else if kind
+            .command
+            .iter()
+            .flatten()
+            .chain(kind.environment.values())
+            .any(|it| it.contains(BUNDLE))
+        {
+            return Some("its bundle is not signed; run `corvid init`".into());
+        } else if !path(kind).is_some_and(|path| path.is_file()) {
             return Some("its program is not installed".into());
         }
         let command = format!("corvid installed {name} {}", kind.version);
@@ -137,6 +152,8 @@ impl Guard {
             if path(kind).and_then(|path| hash(&path)).as_ref() != Some(signed) {
                 return Some("its program is not the one that was signed".into());
             }
+        } else if bundle.is_some() {
+            // The authority has signed all that tells one version from another.
         } else if vouched == Some(&kind.version) {
             let present = |path: &PathBuf| path.is_file().then(|| hash(path)).flatten();
             let differs =

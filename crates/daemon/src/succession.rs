@@ -18,6 +18,7 @@ use corvid_link::{RosterHandle, write_private, write_program};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::bundles::Tending;
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, latest_path, read_latest};
@@ -84,7 +85,12 @@ impl Succession {
     /// Ends with the setup on which the node should start again.
     pub async fn next(mut self) -> Result<Setup, Stopped> {
         self.spread_own().await?;
+        let mut bundles = Tending::default();
         loop {
+            if let Err(error) = bundles.tend(&self.handle, &self.setup.charter).await {
+                tracing::error!(%error, "cannot take up a bundle yet");
+                sleep(PAUSE_AFTER_ERROR).await;
+            }
             self.read_ledger().await?;
             self.read_introduction();
             match self.review(self.fetch_programs().await?) {

@@ -4,6 +4,7 @@
 //! A run checks all its input before it writes anything, and can be repeated. It never replaces a
 //! credential, or a key that is not revoked, and never touches a node's data.
 
+mod bundles;
 mod hosts;
 mod places;
 mod programs;
@@ -29,6 +30,7 @@ use corvid_mail::PublicKey;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::bundles::Bundles;
 pub use crate::hosts::{Hosts, Place, RADIO_PORT};
 use crate::programs::Program;
 use crate::record::Record;
@@ -124,6 +126,7 @@ struct Deployment<'a> {
     /// Files to keep in `dir`, by name.
     copies: Vec<(PathBuf, Source)>,
     programs: Vec<Program>,
+    bundles: Bundles,
     settings: Vec<Settings>,
     new_keys: BTreeMap<String, Credentials>,
     /// The signed fleet file.
@@ -187,6 +190,7 @@ impl<'a> Deployment<'a> {
             revoked,
             copies,
             programs,
+            bundles: Bundles::default(),
             settings,
             new_keys,
             charter,
@@ -284,7 +288,10 @@ impl<'a> Deployment<'a> {
                 old.as_ref(),
             )
             .map_err(|cause| refusal(source.path(), cause))?,
+            ..Terms::default()
         };
+        self.bundles = Bundles::cut(source, self.dir, old.as_ref())?;
+        self.bundles.add_to(&mut terms, &self.fleet, old.as_ref());
         let mut text = Charter::sign(source.text(), &terms, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {
             // The operator's clock may have been set back.
@@ -297,7 +304,8 @@ impl<'a> Deployment<'a> {
             // Releases before 0.4.0 recorded none.
             self.record.note_programs(&old.fleet, &old.terms.programs);
         }
-        let changed = self.record.note_programs(&self.fleet, &terms.programs);
+        let hashes = terms.programs.into_iter().chain(self.bundles.contents()).collect();
+        let changed = self.record.note_programs(&self.fleet, &hashes);
         if let Some(name) = changed.iter().find(|name| !self.request.same_output.contains(name)) {
             // A plan's results would come from two programs, and nothing would flag that.
             let cause = format!(
@@ -389,6 +397,7 @@ impl<'a> Deployment<'a> {
         let Self { dir, authority, record, .. } = &self;
         authority.save(&dir.join(AUTHORITY))?;
         self.write_programs(dir)?;
+        self.bundles.write(dir)?;
         for (name, source) in &self.copies {
             write_private(&dir.join(name), source.text())?;
         }
@@ -406,6 +415,7 @@ impl<'a> Deployment<'a> {
             give_credential(&folder, settings)?;
             add_revoked(&self.revoked, &folder.join(REVOKED))?;
             self.write_programs(&folder)?;
+            self.bundles.copy_to(dir, &folder)?;
             if let Some(file) = &record.forecast {
                 link_or_copy(&dir.join(file), &folder.join(file))?;
             }

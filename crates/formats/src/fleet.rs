@@ -1,5 +1,7 @@
 //! `fleet.toml`.
 
+pub(crate) mod bundle;
+
 use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 
@@ -12,6 +14,7 @@ use corvid_core::time::{HOUR, Millis, SOL};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
+use self::bundle::BUNDLE;
 use crate::block::{Filler, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
 use crate::numbers::keep_in_toml;
@@ -77,6 +80,8 @@ struct KindTable {
     command: Option<Vec<String>>,
     #[serde(default)]
     synthetic: bool,
+    #[serde(default)]
+    bundle: Vec<String>,
     version: Option<Word>,
     cores: Option<Word>,
     memory: Option<String>,
@@ -100,6 +105,13 @@ struct LimitsTable {
     log: Option<String>,
 }
 
+/// Just that part of a fleet file.
+#[derive(Deserialize)]
+struct Kinds {
+    #[serde(default)]
+    kind: BTreeMap<String, KindTable>,
+}
+
 pub fn read_fleet(path: impl AsRef<Path>) -> Result<Fleet, Error> {
     parse_fleet(&Source::read(path)?)
 }
@@ -111,13 +123,8 @@ pub fn parse_fleet(source: &Source) -> Result<Fleet, Error> {
 /// Also refuses a number, such as `version = 1.10`, that [`parse_fleet`] reads with other digits.
 /// That must go on reading a file as it always has, or a version would change under open plans.
 pub fn parse_new_fleet(source: &Source) -> Result<Fleet, Error> {
-    #[derive(Deserialize)]
-    struct File {
-        #[serde(default)]
-        kind: BTreeMap<String, KindTable>,
-    }
     let fleet = parse_fleet(source)?;
-    let File { kind: kinds } = source.toml_with(keep_in_toml)?;
+    let Kinds { kind: kinds } = source.toml_with(keep_in_toml)?;
     for ((name, written), kind) in kinds.into_iter().zip(fleet.kinds.values()) {
         let compare = |key: &str, Word(written), read: &String| {
             let cause = format!("this would be read as {read}; write {written:?} or {read:?}");
@@ -280,11 +287,12 @@ impl NodeBlock {
 
 impl KindTable {
     fn kind(mut self, plain: Filler, source: &Source, fleet: &Fleet) -> Result<Kind, Flaw> {
+        self.folders()?;
         match (self.command.as_deref_mut(), self.synthetic) {
             (None, true) => {}
             (Some([program, ..]), false) if !program.is_empty() => {
                 // As in a shell, a bare name is looked up on the PATH.
-                if program.contains('/') {
+                if program.contains('/') && !program.starts_with(BUNDLE) {
                     let path = path::absolute(source.beside(program));
                     *program = path.map_err(|e| Flaw::at("command", e))?.display().to_string();
                 }
@@ -344,7 +352,11 @@ fn variable(key: String, value: String) -> Result<(String, String), Flaw> {
         _ if key.starts_with("CORVID_") || key == "HOME" || key == "TMPDIR" => {
             "this variable is set for each run"
         }
-        "PATH" if !value.split(':').all(|folder| folder.starts_with('/')) => {
+        "PATH"
+            if !value
+                .split(':')
+                .all(|folder| folder.starts_with('/') || folder.starts_with(BUNDLE)) =>
+        {
             "list every folder in full, as in \"/opt/venv/bin:/usr/bin:/bin\"; no shell expands it"
         }
         _ => return Ok((key, value)),

@@ -17,6 +17,7 @@ mod table;
 mod trace;
 pub mod values;
 
+pub use fleet::bundle::{BUNDLE, bundled_folders, parse_kind};
 pub use fleet::{MAX_NODES, parse_fleet, parse_new_fleet, read_fleet};
 pub use plan::{explain_output, parse_compact_plan, parse_plan, read_plan};
 pub use scenario::Scenario;

@@ -1,5 +1,7 @@
 //! A signed fleet file spreads, and takes effect on nodes that nobody touches.
 
+mod bundles;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

@@ -20,6 +20,7 @@ mod nodes;
 mod outlook;
 mod plan_state;
 mod preview;
+mod programs;
 mod stage;
 mod standing;
 mod stuck;

@@ -1,0 +1,91 @@
+//! A kind's folders travel over the links, and only as far as they have changed.
+
+use std::fs;
+use std::path::PathBuf;
+
+use corvid_core::ids::Hash;
+
+use super::Deployed;
+
+fn kind(version: u32) -> String {
+    format!(
+        "[kind.tell]\nversion = '{version}'\nbundle = ['./app']\ncommand = ['{{bundle}}/app/main']\n"
+    )
+}
+
+impl Deployed {
+    fn sign_bundle(&self, version: u32, word: &str) {
+        fs::create_dir_all(self.0.path("app")).unwrap();
+        self.0.write("app/main", "#!/bin/sh\ncat ${0%/*}/a-word\n");
+        self.0.write("app/a-word", word);
+        let noise = (0..100_000_u32).flat_map(|k| Hash::of(&k.to_le_bytes()).0);
+        self.0.write("app/weights", Vec::from_iter(noise));
+        self.init("desk", 3, &kind(version));
+        self.copy("desk/bundles", "r1");
+        self.copy("desk/fleet.toml", "r1");
+    }
+
+    /// Waits for a whole bundle with that word, and gives the word's file.
+    fn until_unpacked(&self, node: &str, word: &str) -> PathBuf {
+        let find = || {
+            let folders =
+                fs::read_dir(self.0.fleet.node(node).dir().join("bundles")).ok()?.flatten();
+            let whole = folders.filter(|folder| folder.file_name() != "draft");
+            let mut files = whole.map(|folder| folder.path().join("app/a-word"));
+            files.find(|file| fs::read_to_string(file).is_ok_and(|text| text == word))
+        };
+        self.until(node, "nodes --stale", |_| find().is_some());
+        find().unwrap()
+    }
+
+    fn told_on(&self, node: &str, name: &str) -> String {
+        let task = "kind = 'tell'\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '9h'";
+        self.0.write(
+            "p.toml",
+            format!("name = '{name}'\n[[tasks]]\nname = '{name}'\n{task}\nnodes = ['{node}']"),
+        );
+        self.until(node, "submit p.toml", |_| true);
+        self.until(node, &format!("get {name} --stale"), |_| true).out
+    }
+
+    fn bytes_of_parts(&self, node: &str) -> u64 {
+        let listed = self.until(node, "ls corvid-bundle/ --stale --json", |_| true).json();
+        listed["answer"].as_array().unwrap().iter().map(|it| it["size"].as_u64().unwrap()).sum()
+    }
+}
+
+#[test]
+fn a_bundle_crosses_two_links_and_a_changed_line_moves_little() {
+    let fleet = Deployed::of(3, 3);
+    fleet.split(&["r1"], &["r3"]);
+    fleet.sign_bundle(1, "one");
+    fleet.until_unpacked("r3", "one");
+    assert_eq!(fleet.told_on("r3", "first"), "one");
+    let before = fleet.bytes_of_parts("r3");
+
+    fleet.sign_bundle(2, &"two".repeat(400));
+    fleet.until_unpacked("r3", &"two".repeat(400));
+    assert_eq!(fleet.told_on("r3", "second"), "two".repeat(400));
+    let moved = fleet.bytes_of_parts("r3") - before;
+    assert!(before > 3_200_000 && (1..100_000).contains(&moved), "{before}, and then {moved}");
+
+    let signed = fleet.0.read("desk/fleet.toml");
+    fleet.init("desk", 3, &kind(2));
+    assert_eq!(fleet.0.read("desk/fleet.toml"), signed);
+    fleet.0.write("app/a-word", "three");
+    fleet.0.run("r1", "init fleet.toml --dir desk").exits(2).says("raise the version");
+}
+
+#[test]
+fn a_bundle_that_changed_on_the_disk_is_made_again_even_if_its_parts_did_too() {
+    let fleet = Deployed::of(3, 3);
+    fleet.sign_bundle(1, "one");
+    let file = fleet.until_unpacked("r3", "one");
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, "rot").unwrap();
+    for part in fs::read_dir(fleet.0.fleet.node("r3").dir().join("bundles/parts")).unwrap() {
+        fs::write(part.unwrap().path(), "rot").unwrap();
+    }
+    fleet.0.restart("r3");
+    assert_eq!(fleet.told_on("r3", "first"), "one");
+}

@@ -1,0 +1,203 @@
+//! Bundles: the folders that a kind's program needs, signed, and carried over the fleet's own links.
+//!
+//! A bundle is kept as *parts*, each named by its hash. One part is the *recipe*, which says how the
+//! others give the folders, and its hash is in the charter. So a part may come from anywhere.
+
+mod cutting;
+mod tending;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
+
+use corvid_core::fleet::{Fleet, Kind};
+use corvid_core::ids::Hash;
+use corvid_core::packed;
+use corvid_formats::{BUNDLE, Source, bundled_folders};
+use corvid_link::write_program;
+use serde::{Deserialize, Serialize};
+
+pub use self::cutting::Cut;
+pub(crate) use self::tending::Tending;
+
+/// Beside a fleet file.
+pub const FOLDER: &str = "bundles";
+const PARTS: &str = "parts";
+/// A copy of the recipe in an unpacked bundle, without which that is not whole.
+const MARK: &str = ".recipe";
+/// A contact that ends within a part has carried that much in vain, at worst.
+const PART_BYTES: usize = 1 << 20;
+const MOST_RECIPE_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Recipe(Vec<Folder>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Folder {
+    path: PathBuf,
+    /// That of its archive, which is the pieces end to end.
+    hash: Hash,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Piece {
+    part: Hash,
+    /// Of the part when it is decompressed.
+    bytes: Range<usize>,
+}
+
+/// The parts and the unpacked bundles that lie beside one fleet file.
+#[derive(Clone, Debug)]
+pub struct Depot(PathBuf);
+
+impl Depot {
+    pub fn beside(fleet_file: &Path) -> Self {
+        let folder = fleet_file.with_file_name(FOLDER);
+        Self(path::absolute(&folder).unwrap_or(folder))
+    }
+
+    pub fn part(&self, hash: &str) -> PathBuf {
+        self.0.join(PARTS).join(hash)
+    }
+
+    /// The file that is there for as long as the bundle is unpacked.
+    pub(crate) fn mark(&self, bundle: &str) -> PathBuf {
+        self.0.join(bundle).join(MARK)
+    }
+
+    /// Points the kind at where its bundle is unpacked.
+    pub(crate) fn resolve(&self, kind: &mut Kind, bundle: &str) {
+        let folder = self.0.join(bundle);
+        for word in kind.command.iter_mut().flatten().chain(kind.environment.values_mut()) {
+            *word = word.replace(BUNDLE, &folder.to_string_lossy());
+        }
+        kind.readable.push(folder);
+    }
+
+    /// One that is cut short may be being copied, so a damaged one stays until it is written anew.
+    fn read(&self, hash: &str) -> io::Result<Vec<u8>> {
+        let bytes = fs::read(self.part(hash))?;
+        if Hash::of(&bytes).to_string() != hash {
+            return Err(io::Error::other(format!("the part {hash} is damaged")));
+        }
+        Ok(bytes)
+    }
+
+    fn read_plain(&self, part: Hash) -> io::Result<Vec<u8>> {
+        packed::decompress(&self.read(&part.to_string())?, PART_BYTES).map_err(io::Error::other)
+    }
+
+    pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        write_program(&self.part(&Hash::of(bytes).to_string()), bytes).map_err(io::Error::other)
+    }
+
+    fn recipe(&self, bundle: &str) -> io::Result<Recipe> {
+        packed::unpack(&self.read(bundle)?, MOST_RECIPE_BYTES).map_err(io::Error::other)
+    }
+
+    /// The bundle's recipe and, once that is here, its other parts.
+    pub fn parts_of(&self, bundle: &str) -> BTreeSet<String> {
+        let pieces = self.recipe(bundle).unwrap_or_default().0.into_iter().flat_map(|it| it.pieces);
+        pieces.map(|piece| piece.part.to_string()).chain([bundle.to_owned()]).collect()
+    }
+
+    /// All is on the disk before the folder gets its name.
+    fn unpack(&self, bundle: &str) -> io::Result<()> {
+        let (draft, whole) = (self.0.join("draft"), self.0.join(bundle));
+        remove_folder(&draft)?;
+        for Folder { path, pieces, .. } in self.recipe(bundle)?.0 {
+            let folder = draft.join(path);
+            fs::create_dir_all(folder.with_file_name(""))?;
+            let archive = Archive { depot: self, pieces: pieces.iter(), part: None, left: 0..0 };
+            corvid_tree::unpack(archive, &folder).map_err(io::Error::other)?;
+        }
+        fs::write(draft.join(MARK), self.read(bundle)?)?;
+        settle(&draft)?;
+        self.remove_unpacked(bundle)?;
+        fs::rename(draft, whole)?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn remove_unpacked(&self, bundle: &str) -> io::Result<()> {
+        // A run that is under way is then given up, and does not fail for a missing file.
+        fs::remove_file(self.mark(bundle)).ok();
+        remove_folder(&self.0.join(bundle))
+    }
+
+    /// Why the bundle cannot be used, if it cannot. One that has changed is left to be unpacked again.
+    pub(crate) fn examine(&self, bundle: &str) -> Option<&'static str> {
+        let Ok(mark) = fs::read(self.mark(bundle)) else {
+            return Some("its bundle has not all arrived");
+        };
+        let is_intact = |folder: &Folder| {
+            let mut hasher = blake3::Hasher::new();
+            corvid_tree::pack(&self.0.join(bundle).join(&folder.path), &mut hasher).is_ok()
+                && Hash::from(hasher.finalize()) == folder.hash
+        };
+        let recipe = packed::unpack::<Recipe>(&mark, MOST_RECIPE_BYTES);
+        if Hash::of(&mark).to_string() == bundle
+            && recipe.is_ok_and(|it| it.0.iter().all(is_intact))
+        {
+            return None;
+        }
+        fs::remove_file(self.mark(bundle)).ok();
+        Some("its bundle was changed on this disk, and is being unpacked again")
+    }
+}
+
+/// Makes the kind's bundle in `scratch` from the folders beside the fleet file, as a node would get it.
+/// It does nothing to a kind that has none.
+pub fn try_out(source: &Source, fleet: &mut Fleet, kind: &str, scratch: &Path) -> io::Result<()> {
+    let folders = bundled_folders(source).map_err(io::Error::other)?.remove(kind);
+    let Some((folders, kind)) = folders.zip(fleet.kinds.get_mut(kind)) else { return Ok(()) };
+    let depot = Depot::beside(&scratch.join(FOLDER));
+    let cut = depot.cut(source.path(), &folders, None)?;
+    cut.new_parts.iter().try_for_each(|part| depot.write(part))?;
+    depot.resolve(kind, &cut.bundle);
+    depot.unpack(&cut.bundle)
+}
+
+fn remove_folder(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// An archive has no modes, so every file may be run and none written.
+fn settle(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| settle(&entry?.path()))?;
+    } else {
+        fs::set_permissions(path, Permissions::from_mode(0o555))?;
+    }
+    File::open(path)?.sync_all()
+}
+
+/// Reads pieces end to end, with one part in memory.
+struct Archive<'a> {
+    depot: &'a Depot,
+    pieces: std::slice::Iter<'a, Piece>,
+    part: Option<(Hash, Vec<u8>)>,
+    left: Range<usize>,
+}
+
+impl Read for Archive<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.left.is_empty() {
+            let Some(piece) = self.pieces.next() else { return Ok(0) };
+            if self.part.as_ref().is_none_or(|(hash, _)| *hash != piece.part) {
+                self.part = Some((piece.part, self.depot.read_plain(piece.part)?));
+            }
+            self.left = piece.bytes.clone();
+        }
+        let bytes = self.part.as_ref().and_then(|(_, bytes)| bytes.get(self.left.clone()));
+        let count = bytes.ok_or(io::ErrorKind::InvalidData)?.read(buffer)?;
+        self.left.start += count;
+        Ok(count)
+    }
+}

@@ -1,0 +1,153 @@
+//! Cutting folders into parts, of which as many as can be are the last version's.
+//!
+//! An archive is cut where its own bytes say, so an edit changes only the chunks around it.
+
+use std::collections::HashMap;
+use std::io::{self, BufWriter, Read};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use corvid_core::ids::Hash;
+use corvid_core::packed;
+use fastcdc::v2020::StreamCDC;
+
+use super::{Archive, Depot, Folder, PART_BYTES, Piece, Recipe};
+
+/// A bundle that has yet to be written.
+pub struct Cut {
+    /// The hash of its recipe.
+    pub bundle: String,
+    /// The same for equal folders, whichever parts they are made of.
+    pub content: Hash,
+    pub new_parts: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Part {
+    Old(Hash),
+    New(usize),
+}
+
+type Place = (Part, Range<usize>);
+
+#[derive(Default)]
+struct Cutter {
+    /// The last version's chunks, by their hash and by where they start.
+    chunks: HashMap<Hash, Place>,
+    starts: HashMap<(Part, usize), Hash>,
+    /// Compressed.
+    closed: Vec<Vec<u8>>,
+    open: Vec<u8>,
+}
+
+/// An edit touches its own chunk and that of its file's header. Even four of the largest are under 100 kB.
+fn chunks(archive: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    StreamCDC::new(archive, 2 << 10, 8 << 10, 16 << 10).map(|chunk| Ok(chunk?.data))
+}
+
+impl Cutter {
+    fn learn(&mut self, depot: &Depot, pieces: &[Piece]) -> io::Result<()> {
+        let mut rest = pieces.iter().cloned();
+        let mut piece = rest.next();
+        for chunk in chunks(Archive { depot, pieces: pieces.iter(), part: None, left: 0..0 }) {
+            let chunk = chunk?;
+            // A chunk runs over the end of a piece only if another release cut that.
+            let Some(Piece { part, bytes }) =
+                piece.as_mut().filter(|it| chunk.len() <= it.bytes.len())
+            else {
+                break;
+            };
+            let hash = Hash::of(&chunk);
+            self.chunks.insert(hash, (Part::Old(*part), bytes.start..bytes.start + chunk.len()));
+            self.starts.insert((Part::Old(*part), bytes.start), hash);
+            bytes.start += chunk.len();
+            if bytes.start == bytes.end {
+                piece = rest.next();
+            }
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, chunk: &[u8], before: Option<&Place>) -> Place {
+        let hash = Hash::of(chunk);
+        if let Some(&(part, Range { end, .. })) = before
+            && self.starts.get(&(part, end)) == Some(&hash)
+        {
+            return (part, end..end + chunk.len());
+        }
+        if let Some(known) = self.chunks.get(&hash) {
+            return known.clone();
+        }
+        if self.open.len() + chunk.len() > PART_BYTES {
+            self.close();
+        }
+        // New chunks are not shared among themselves: each reuse would add a line to every later recipe.
+        self.open.extend_from_slice(chunk);
+        (Part::New(self.closed.len()), self.open.len() - chunk.len()..self.open.len())
+    }
+
+    fn close(&mut self) {
+        if !self.open.is_empty() {
+            self.closed.push(packed::compress(&std::mem::take(&mut self.open)));
+        }
+    }
+
+    fn take(&mut self, folder: &Path) -> io::Result<(Hash, Vec<Place>)> {
+        let (mut hasher, mut places) = (blake3::Hasher::new(), Vec::<Place>::new());
+        let (archive, sink) = io::pipe()?;
+        thread::scope(|scope| {
+            let packing = scope.spawn(|| corvid_tree::pack(folder, BufWriter::new(sink)));
+            for chunk in chunks(archive) {
+                let chunk = chunk?;
+                hasher.update(&chunk);
+                let (part, bytes) = self.place(&chunk, places.last());
+                match places.last_mut() {
+                    Some((last, before)) if (*last, before.end) == (part, bytes.start) => {
+                        before.end = bytes.end
+                    }
+                    _ => places.push((part, bytes)),
+                }
+            }
+            packing.join().expect("packing does not panic").map_err(io::Error::other)
+        })?;
+        Ok((hasher.finalize().into(), places))
+    }
+}
+
+impl Depot {
+    /// Takes folders from beside `fleet_file`. If they are as in the bundle `last`, it gives that one.
+    pub fn cut(
+        &self,
+        fleet_file: &Path,
+        folders: &[PathBuf],
+        last: Option<&str>,
+    ) -> io::Result<Cut> {
+        let mut cutter = Cutter::default();
+        let mut old = last.and_then(|last| self.recipe(last).ok()).unwrap_or_default().0;
+        // What is missing or damaged here is cut anew.
+        old.retain(|folder| cutter.learn(self, &folder.pieces).is_ok());
+        let mut taken = Vec::new();
+        for path in folders {
+            taken.push((path.clone(), cutter.take(&fleet_file.with_file_name(path))?));
+        }
+        cutter.close();
+        let hashes = Vec::from_iter(cutter.closed.iter().map(|part| Hash::of(part)));
+        let piece = |(part, bytes)| match part {
+            Part::Old(part) => Piece { part, bytes },
+            Part::New(number) => Piece { part: hashes[number], bytes },
+        };
+        let mut recipe = Recipe::default();
+        for (path, (hash, places)) in taken {
+            let same = old.iter().find(|it| it.hash == hash).map(|it| it.pieces.clone());
+            let pieces = same.unwrap_or_else(|| places.into_iter().map(piece).collect());
+            recipe.0.push(Folder { path, hash, pieces });
+        }
+        let contents = Vec::from_iter(recipe.0.iter().map(|folder| (&folder.path, folder.hash)));
+        let content = Hash::of(&postcard::to_stdvec(&contents).map_err(io::Error::other)?);
+        let (recipe, mut new_parts) = (packed::pack(&recipe), cutter.closed);
+        let bundle = Hash::of(&recipe).to_string();
+        new_parts.push(recipe);
+        Ok(Cut { bundle, content, new_parts })
+    }
+}

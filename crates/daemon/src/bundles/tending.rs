@@ -1,0 +1,219 @@
+//! Getting the bundles that a node needs, and giving its neighbours theirs.
+//!
+//! Parts cross links as ordinary raw data. Every node asks for those that it lacks, and a node that has
+//! one puts it once a neighbour asks. So a fleet whose folders all came with a bundle moves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+
+use corvid_core::io::Command;
+use corvid_core::node::Node;
+use corvid_core::plan::DEFAULT_PRIORITY;
+use corvid_core::time::{HOUR, Millis};
+
+use super::{Depot, PARTS};
+use crate::charter::Charter;
+use crate::handle::{Handle, Stopped, on_disk};
+use crate::putting::Put;
+use crate::settings::Timestamp;
+
+/// The most parts that a node asks for at once, and that it puts at once.
+const MOST_ASKED: usize = 1024;
+const MOST_PUT: usize = 64;
+/// An earlier version stays unpacked this long after its last task, and requests are renewed as often.
+const PATIENCE: Millis = HOUR;
+/// Parts may be copied ahead of their fleet file, so one that no bundle has stays for this many seconds.
+const GRACE_S: i64 = 7 * 86_400;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] corvid_store::Error),
+    #[error(transparent)]
+    Refused(#[from] corvid_core::io::Refusal),
+}
+
+#[derive(Default)]
+pub struct Tending {
+    /// Those of each bundle whose recipe is here.
+    parts: BTreeMap<String, BTreeSet<String>>,
+    /// The parts that were found to be here and right.
+    sound: BTreeSet<String>,
+    asked: BTreeSet<String>,
+    /// The bundles that have been needed since the last tidying, and when that was.
+    used: BTreeSet<String>,
+    tidied: Millis,
+}
+
+fn dataset(part: &str) -> String {
+    format!("corvid-bundle/{part}")
+}
+
+impl Tending {
+    pub async fn tend(&mut self, handle: &Handle, charter: &Charter) -> Result<(), Trouble> {
+        let depot = charter.depot.clone();
+        let bundles = &charter.terms.bundles;
+        let mut all = BTreeSet::new();
+        for bundle in bundles.values() {
+            all.extend(self.parts_of(&depot, bundle));
+        }
+        if !all.is_empty() {
+            self.exchange(handle, &depot, &all).await?;
+            let kinds = Vec::from_iter(bundles.keys().cloned());
+            let needed = move |node: &Node, now| {
+                let is_open = |(name, version)| node.inspect(now).has_open_task_of(name, version);
+                Vec::from_iter(
+                    kinds.iter().filter(|kind| kind.split_once('@').is_none_or(is_open)).cloned(),
+                )
+            };
+            for kind in handle.peek(needed).await? {
+                self.provide(handle, &depot, &bundles[&kind]).await?;
+            }
+        }
+        if handle.now() >= self.tidied + PATIENCE {
+            (self.tidied, self.asked) = (handle.now(), BTreeSet::new());
+            self.sound.retain(|part| all.contains(part));
+            let used = std::mem::take(&mut self.used);
+            on_disk(u64::MAX, move || depot.tidy(&used, &all)).await?;
+        }
+        Ok(())
+    }
+
+    fn parts_of(&mut self, depot: &Depot, bundle: &str) -> BTreeSet<String> {
+        let parts = self.parts.entry(bundle.into()).or_default();
+        if parts.len() <= 1 {
+            *parts = depot.parts_of(bundle);
+        }
+        parts.clone()
+    }
+
+    /// Takes in those of these parts that have come, and puts those that a neighbour asks for.
+    async fn exchange(
+        &mut self,
+        handle: &Handle,
+        depot: &Depot,
+        parts: &BTreeSet<String>,
+    ) -> Result<(), Trouble> {
+        let (sound, lacking): (Vec<_>, Vec<_>) =
+            parts.iter().cloned().partition(|it| self.sound.contains(it));
+        let look = move |node: &Node, now| {
+            let node = node.inspect(now);
+            let copy = |part: &String| {
+                let mut copies = node.copies(&dataset(part)).into_iter().map(|copy| copy.extent);
+                copies.find(|extent| extent.blob.hash.to_string() == *part)
+            };
+            let sought = sound
+                .into_iter()
+                .filter(|it| node.is_asked_for_nearby(&dataset(it)) && copy(it).is_none());
+            (
+                Vec::from_iter(sought.take(MOST_PUT)),
+                Vec::from_iter(lacking.into_iter().map(|it| (copy(&it), it))),
+            )
+        };
+        let (sought, lacking) = handle.peek(look).await?;
+        for (copy, part) in lacking {
+            if copy.is_none() && !depot.part(&part).exists() {
+                continue;
+            }
+            let (depot, store) = (depot.clone(), handle.store().clone());
+            let take_in = move || {
+                if let Some(extent) = copy.filter(|_| depot.read(&part).is_err()) {
+                    let mut bytes = Vec::new();
+                    store.read(extent)?.read_to_end(&mut bytes)?;
+                    depot.write(&bytes)?;
+                }
+                Ok::<_, Trouble>(depot.read(&part).is_ok().then_some(part))
+            };
+            self.sound.extend(on_disk(u64::MAX, take_in).await?);
+        }
+        // A node with no room for them must still unpack its own.
+        if let Err(error) = self.put(handle, depot, sought).await {
+            tracing::debug!(%error, "cannot hand on a part of a bundle");
+        }
+        Ok(())
+    }
+
+    async fn put(
+        &mut self,
+        handle: &Handle,
+        depot: &Depot,
+        parts: Vec<String>,
+    ) -> Result<(), Trouble> {
+        let is_any = !parts.is_empty();
+        for part in parts {
+            let (name, depot, store) = (dataset(&part), depot.clone(), handle.store().clone());
+            let hash = part.clone();
+            let stage = move || Ok::<_, Trouble>(store.stage(&depot.read(&hash)?, false)?);
+            let bytes =
+                on_disk(u64::MAX, stage).await.inspect_err(|_| _ = self.sound.remove(&part))?;
+            // It travels at the priority of the requests for it, and otherwise after all else.
+            for outcome in
+                handle.put(vec![Put { name, bytes, priority: 0, attributes: Vec::new() }]).await?
+            {
+                outcome?;
+            }
+        }
+        if is_any {
+            handle.command(Command::Flush).await??;
+        }
+        Ok(())
+    }
+
+    /// A node without slots gets the parts too, since its neighbours may have no other.
+    async fn provide(
+        &mut self,
+        handle: &Handle,
+        depot: &Depot,
+        bundle: &str,
+    ) -> Result<(), Trouble> {
+        self.used.insert(bundle.into());
+        let lacking = Vec::from_iter(
+            self.parts_of(depot, bundle).difference(&self.sound).take(MOST_ASKED).cloned(),
+        );
+        if lacking.iter().any(|part| !self.asked.contains(part)) {
+            let names = lacking.iter().map(|part| dataset(part)).collect();
+            handle.command(Command::FetchAt(DEFAULT_PRIORITY, names)).await??;
+            self.asked.extend(lacking);
+        } else if lacking.is_empty()
+            && handle.fleet().node(handle.me()).slots > 0
+            && !depot.mark(bundle).exists()
+        {
+            let (depot, hash) = (depot.clone(), bundle.to_owned());
+            on_disk(u64::MAX, move || depot.unpack(&hash))
+                .await
+                .inspect_err(|_| self.sound.clear())?;
+            tracing::info!(bundle, "unpacked a bundle");
+        }
+        Ok(())
+    }
+}
+
+impl Depot {
+    /// Deletes all but these unpacked bundles and these parts.
+    fn tidy(&self, bundles: &BTreeSet<String>, parts: &BTreeSet<String>) -> io::Result<()> {
+        // An operator may have a folder of this name, so only what is named as a hash is touched.
+        let hashes = |folder| {
+            let names = fs::read_dir(folder)
+                .into_iter()
+                .flatten()
+                .flatten()
+                .flat_map(|it| it.file_name().into_string());
+            BTreeSet::from_iter(names.filter(|name| blake3::Hash::from_hex(name).is_ok()))
+        };
+        for bundle in hashes(self.0.clone()).difference(bundles) {
+            self.remove_unpacked(bundle)?;
+        }
+        for part in hashes(self.0.join(PARTS)).difference(parts).map(|part| self.part(part)) {
+            if part.metadata()?.ctime() + GRACE_S < Timestamp::now().as_second() {
+                fs::remove_file(part)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! The [bundles](corvid_daemon::bundles) of a fleet file, and the earlier versions that stay beside them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use corvid_core::fleet::Fleet;
+use corvid_daemon::bundles::{Cut, Depot};
+use corvid_daemon::charter::{Charter, Earlier, Terms};
+use corvid_formats::{Source, bundled_folders};
+
+use crate::{Error, FLEET, link_or_copy, refusal};
+
+/// The authority cannot tell which versions open tasks name, so it signs this many of each kind.
+const EARLIER_VERSIONS: usize = 8;
+
+#[derive(Default)]
+pub struct Bundles {
+    /// By kind.
+    cuts: BTreeMap<String, Cut>,
+    /// All that are signed.
+    signed: Vec<String>,
+}
+
+impl Bundles {
+    pub fn cut(source: &Source, dir: &Path, old: Option<&Charter>) -> Result<Self, Error> {
+        let mut cuts = BTreeMap::new();
+        for (kind, folders) in bundled_folders(source)? {
+            let last = old.and_then(|old| old.terms.bundles.get(&kind)).map(String::as_str);
+            let cut = Depot::beside(&dir.join(FLEET)).cut(source.path(), &folders, last);
+            let flaw =
+                |cause| refusal(source.path(), format!("the bundle of kind {kind}: {cause}"));
+            cuts.insert(kind.clone(), cut.map_err(flaw)?);
+        }
+        Ok(Self { cuts, signed: Vec::new() })
+    }
+
+    /// By kind, a hash that changes only with what the folders hold.
+    pub fn contents(&self) -> impl Iterator<Item = (String, String)> {
+        self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.content.to_string()))
+    }
+
+    pub fn add_to(&mut self, terms: &mut Terms, fleet: &Fleet, old: Option<&Charter>) {
+        terms.bundles =
+            self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.bundle.clone())).collect();
+        for (earlier, bundle) in old.into_iter().flat_map(versions_in) {
+            let kept = terms.earlier.iter().filter(|it| it.kind == earlier.kind).count();
+            let is_past =
+                fleet.kinds.get(&earlier.kind).is_some_and(|it| it.version != earlier.version);
+            if is_past && kept < EARLIER_VERSIONS {
+                terms.bundles.insert(earlier.key(), bundle);
+                terms.earlier.push(earlier);
+            }
+        }
+        self.signed = terms.bundles.values().cloned().collect();
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        let mut parts = self.cuts.values().flat_map(|cut| &cut.new_parts);
+        let depot = Depot::beside(&dir.join(FLEET));
+        parts.try_for_each(|part| depot.write(part)).map_err(|cause| refusal(dir, cause))
+    }
+
+    pub fn copy_to(&self, dir: &Path, node: &Path) -> Result<(), Error> {
+        let [own, theirs] = [dir, node].map(|folder| Depot::beside(&folder.join(FLEET)));
+        for part in self.signed.iter().flat_map(|bundle| own.parts_of(bundle)) {
+            if own.part(&part).exists() && !theirs.part(&part).exists() {
+                link_or_copy(&own.part(&part), &theirs.part(&part))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Every version that it has a bundle for, the latest first.
+fn versions_in(charter: &Charter) -> Vec<(Earlier, String)> {
+    let file: toml::Table = toml::from_str(&charter.text()).unwrap_or_default();
+    let Terms { bundles, earlier, .. } = &charter.terms;
+    let present = bundles.iter().filter_map(|(kind, bundle)| {
+        let keys = file
+            .get("kind")?
+            .get(kind)?
+            .as_table()?
+            .to_string()
+            .lines()
+            .map(String::from)
+            .collect();
+        let version = charter.fleet.kinds.get(kind)?.version.clone();
+        Some((Earlier { kind: kind.clone(), version, keys }, bundle.clone()))
+    });
+    present
+        .chain(earlier.iter().filter_map(|it| Some((it.clone(), bundles.get(&it.key())?.clone()))))
+        .collect()
+}
