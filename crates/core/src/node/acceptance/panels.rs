@@ -338,6 +338,7 @@ impl AcceptanceMut<'_> {
         };
         let seats = || attendance.choose_seats(terms, &choosing);
         let is_called_for = match (&panel.candidacy, terms.highest()) {
+            (Some(_), _) if attendance.is_turn_over(terms) && !may_convene => false,
             (Some((candidacy, _)), _) => {
                 !attendance.can_open(terms, candidacy) && attendance.can_settle(terms)
                     || attendance.has_asked_wrong_starts(terms, candidacy)

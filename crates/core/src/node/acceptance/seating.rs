@@ -20,8 +20,8 @@ const LEAST_NOTES: usize = 2;
 pub const ORDINARY_GAP: Millis = 2 * HOUR;
 /// The same where links are steady.
 const STEADY_GAP: Millis = MINUTE;
-/// A node leaves the proposing to the next once so many of its starts have ended with a term unopened.
-const STARTS_A_TURN: usize = 2;
+/// By letter, a node leaves the proposing to the next after so many attempts.
+const ATTEMPTS_A_TURN: u32 = 4;
 
 /// The latest news of a node.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +29,8 @@ pub struct Sighting {
     pub role: Role,
     pub start: Option<StartId>,
     pub is_linked: bool,
+    /// The news came by letter.
+    pub is_mailed: bool,
     pub unlinked_for: Millis,
     pub silence: Millis,
     pub is_retired: bool,
@@ -155,24 +157,28 @@ impl Attendance {
         term.seats.iter().any(|seat| self.present(seat.node).is_some_and(|start| start != *seat))
     }
 
-    /// The order in which nodes see to the terms. Whoever made a proposal sees it through, unless it
-    /// keeps restarting before the answers come.
+    /// Whether the last proposer has had its turn. It may restart before the answers can come, or be
+    /// so far from the others that they do.
+    pub fn is_turn_over(&self, terms: &Terms) -> bool {
+        let is_mailed = |node| self.nodes.get(&node).is_some_and(|seen| seen.is_mailed);
+        !terms.proposed.is_empty()
+            && terms.attempts().is_multiple_of(ATTEMPTS_A_TURN)
+            && terms.parties().into_iter().any(is_mailed)
+    }
+
+    /// The order in which nodes see to the terms. Whoever made a proposal sees it through, for a turn.
     fn line(&self, terms: &Terms) -> Vec<NodeId> {
-        let mut line = terms.voters();
-        if terms.highest().is_none() {
-            line.sort_by_key(|node| {
+        let (mut voters, proposer) =
+            (terms.voters(), terms.proposed.last().map(|it| it.proposer.node));
+        if self.is_turn_over(terms) {
+            voters.sort_by_key(|&node| (Some(node) <= proposer, node));
+            return voters.into_iter().chain(proposer).collect();
+        } else if terms.highest().is_none() {
+            voters.sort_by_key(|node| {
                 self.nodes.get(node).map(|it| it.role) != Some(self.founding_role)
             });
         }
-        if let Some(last) = terms.proposed.last() {
-            line.insert(0, last.proposer.node);
-            if self.present(last.proposer.node).is_some_and(|start| start != last.proposer) {
-                let tries =
-                    |node| terms.proposed.iter().filter(|it| it.proposer.node == node).count();
-                line.sort_by_key(|&node| tries(node) / STARTS_A_TURN);
-            }
-        }
-        line
+        proposer.into_iter().chain(voters).collect()
     }
 
     /// The one node that proposes when there is no hurry, so that proposals seldom collide.
@@ -233,7 +239,10 @@ impl Attendance {
         // Older news may be the last of a node that was dropped because it was destroyed.
         let is_eligible = |&&(node, seen): &&(NodeId, Sighting)| {
             let is_fresh = seen.is_linked || seen.silence < choosing.term_age;
-            self.is_present(&seen) && (is_fresh || voters.contains(&node))
+            // Even a term that never opens must be ended by its members, each within one start. That
+            // may never happen if a round trip takes hours.
+            let is_near = is_witness(node) || !seen.is_mailed;
+            self.is_present(&seen) && (is_fresh && is_near || voters.contains(&node))
         };
         let mut members: Vec<StartId> = Vec::new();
         let is_new = |members: &[StartId], node| members.iter().all(|start| start.node != node);
@@ -252,7 +261,8 @@ impl Attendance {
         while members.len() < least {
             let absent = all().filter(|(node, _)| is_new(&members, *node));
             let absent = absent.filter(|(node, it)| it.start.is_some() || is_witness(*node));
-            let likeliest = absent.min_by_key(|(node, it)| (!voters.contains(node), it.silence));
+            let likeliest =
+                absent.min_by_key(|(node, it)| (!voters.contains(node), it.is_mailed, it.silence));
             let Some(&(node, seen)) = likeliest else { break };
             members.push(seen.start.unwrap_or(Sighting::unknown_start(node)));
         }

@@ -233,6 +233,7 @@ impl Selection<'_> {
             role: self.cx.fleet.role(node),
             start: linked.or(self.cx.clocks.last_heard(node, self.cx.now).map(|(start, _)| start)),
             is_linked: linked.is_some(),
+            is_mailed: linked.is_none() && self.cx.postmark(node).is_some(),
             unlinked_for: self.cx.now - parted.unwrap_or(self.cx.now),
             silence: if linked.is_some() { 0 } else { self.cx.clocks.silence(node, self.cx.now) },
             is_retired: self.cx.is_retired(node),

@@ -56,8 +56,8 @@ fn half_arrived_packs_do_not_push_out_what_an_unheard_pin_holds() {
 }
 
 #[test]
-fn a_proposer_that_keeps_restarting_before_the_answers_come_leaves_the_term_to_another() {
-    check(&[492]);
+fn terms_open_though_most_nodes_restart_within_a_few_round_trips() {
+    check(&[492, 905, 944]);
 }
 
 #[test]
