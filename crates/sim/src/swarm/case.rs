@@ -54,6 +54,8 @@ pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
 const FIRST_TIMED_MAILED_SEED: u64 = 3_001_000_000;
 /// These wide seeds also have tasks with several outputs, editions and revisions.
 pub const REACTING_SEEDS: Range<u64> = 2_300_000_000..2_400_000_000;
+/// Seeds from this one on also have relays, and plans that name a `home`.
+pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -100,6 +102,8 @@ pub(super) struct Twists {
     /// All that it takes for releases to delete: landers, time for sweeps after each storm, and no
     /// node that is dark or awaited.
     pub purges: bool,
+    /// One or two nodes are relays, and most plans name a `home`.
+    pub relays: bool,
 }
 
 impl Twists {
@@ -122,6 +126,7 @@ impl Twists {
             rereads: rereads || purges,
             team,
             purges,
+            relays: seed >= FIRST_RELAYED_SEED,
         }
     }
 }
@@ -187,7 +192,7 @@ impl Case {
         for storms_left in (0..storms).rev() {
             let storm = now..now + dice.span(HOUR, 10 * HOUR);
             now = storm.end;
-            work.add(dice, &roster, &weather.alive, &storm);
+            work.add(dice, &roster, &roster.without_relays(&weather.alive), &storm);
             weather.storm(dice, &roster, &storm);
             if is_dispute {
                 weather.dispute(dice, &storm);
@@ -285,7 +290,8 @@ impl Case {
             calms,
             healed_at: now,
             has_room: roster.has_room(&group),
-            has_quorum: group == weather.alive && (group.len() == everyone || everyone >= 4),
+            has_quorum: group == weather.alive
+                && (group.len() == everyone || everyone - roster.relays >= 4),
             group,
         };
         if seed >= FIRST_WIDE_SEED {

@@ -12,9 +12,10 @@ pub const BROKEN: &str = "broken";
 
 pub struct Roster {
     pub file: String,
-    /// Rovers come first.
+    /// Rovers come first, and relays last.
     pub names: Vec<String>,
     pub rovers: usize,
+    pub relays: usize,
     /// The nodes that have slots, which are two or more.
     pub workers: Vec<NodeId>,
     pub drift_ppm: u64,
@@ -73,20 +74,33 @@ impl Roster {
                 names.push(name);
             }
         }
+        let relays = if twists.relays { dice.between(1, 2) as usize } else { 0 };
+        for number in 1..=relays {
+            let (name, megabytes) = (format!("relay-{number}"), dice.pick(&[400, 2_000, 64_000]));
+            file += &format!(
+                "\n[[node]]\nname = \"{name}\"\nrole = \"relay\"\nstorage = \"{megabytes} MB\"\n"
+            );
+            names.push(name);
+        }
         for kind in [STEADY, FLAKY, BROKEN] {
             file += &format!("\n[kind.{kind}]\nsynthetic = true\n");
         }
         let rovers = rovers as usize;
-        Self { file, names, rovers, workers, drift_ppm, silence, is_tight, landers_fill }
+        Self { file, names, rovers, relays, workers, drift_ppm, silence, is_tight, landers_fill }
     }
 
     pub fn name(&self, node: NodeId) -> &str {
         &self.names[node.index()]
     }
 
+    pub fn without_relays(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        nodes.iter().copied().filter(|node| node.index() < self.names.len() - self.relays).collect()
+    }
+
     /// Whether these nodes are sure to have room for two copies of everything.
     pub fn has_room(&self, nodes: &[NodeId]) -> bool {
+        let nodes = self.without_relays(nodes);
         let carriers = nodes.iter().filter(|node| node.index() >= self.rovers);
-        !self.is_tight || !self.landers_fill && carriers.count() >= 2
+        !self.is_tight && nodes.len() >= 2 || !self.landers_fill && carriers.count() >= 2
     }
 }

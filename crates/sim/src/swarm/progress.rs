@@ -192,7 +192,7 @@ impl Group<'_> {
         !is_called_off_at(submission.at + repeat.period)
             && !is_called_off_at(self.world.now())
             && (first..place).any(|earlier| self.informed_of(earlier).is_some())
-            && (self.has_quorum || self.nodes.contains(&submission.node))
+            && (self.has_quorum || self.nodes.contains(&submission.home()))
     }
 
     fn check_task(
@@ -235,8 +235,8 @@ impl Group<'_> {
             self.world.scenario().producer(input).is_none() || audit.is_final(input)
         };
         // A node that takes over, or has lost its disk, cannot gather what a planner has had deleted.
-        let is_new_home = home != Some(submission.node)
-            || lost_data_since(self.world, submission.node, submission.at);
+        let is_new_home = home != Some(submission.home())
+            || lost_data_since(self.world, submission.home(), submission.at);
         let is_gone = is_new_home && audit.was_deleted_on_release(&name);
         // Votes are never reopened, so a flagged task may stay split until a planner steps in.
         let may_be_accepted = self.has_quorum

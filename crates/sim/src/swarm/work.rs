@@ -25,7 +25,7 @@ pub struct Work {
     pub blocks: String,
     /// Names and texts.
     pub plans: Vec<(String, String)>,
-    /// Where and when the latest plan is submitted.
+    /// The latest plan's home, and when it is submitted.
     pub home: Option<(NodeId, Millis)>,
 }
 
@@ -136,7 +136,8 @@ impl Work {
         let file = format!("plan-{round}.toml");
         let submitted = if dice.chance(0.5) { storm.start } else { dice.moment(storm) };
         let home = dice.pick(alive);
-        self.home = Some((home, submitted));
+        let named = self.name_home(dice, roster, alive, &mut plan);
+        self.home = Some((named.unwrap_or(home), submitted));
         self.request("submit", submitted, roster.name(home), &format!("plan = \"{file}\""));
         self.plans.push((file, plan));
 
@@ -157,6 +158,18 @@ impl Work {
             self.add_standing_plan(dice, roster, alive, (home, submitted));
         }
         self.rounds += 1;
+    }
+
+    fn name_home(
+        &self,
+        dice: &mut Dice,
+        roster: &Roster,
+        alive: &[NodeId],
+        plan: &mut String,
+    ) -> Option<NodeId> {
+        let home = (self.twists.relays && dice.chance(0.7)).then(|| dice.pick(alive))?;
+        plan.insert_str(0, &format!("home = \"{}\"\n", roster.name(home)));
+        Some(home)
     }
 
     fn block(
@@ -215,6 +228,7 @@ impl Work {
         let inputs = dice.pick(&[&[][..], &[frame], &[result]]).to_vec();
         let stage = (format!("daily/{round}/{{sol}}/{{i}}"), "i = \"1..3\"", inputs);
         plan += &self.block(dice, roster, alive, stage);
+        self.name_home(dice, roster, alive, &mut plan);
         let file = format!("standing-{round}.toml");
         self.request("submit", submitted, roster.name(home), &format!("plan = \"{file}\""));
         self.plans.push((file, plan));
