@@ -237,8 +237,12 @@ impl StorageMut<'_> {
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
         let is_called = calls(&cell) && (!is_secure || self.has_room_to_keep(manifest.id));
         if is_called || take_token && !cell.kept_by(me) && !drained_past {
-            let rests_here =
-                self.cx.spec().role >= self.storage.custody.final_roles[1].max(Role::Lander);
+            // Several landers may relieve a relay at once. If their tokens tied with the archive's, two
+            // could push that out, and the pack would set out again. So they and the relay stay below it.
+            let (fleet, role) = (&self.cx.fleet, self.cx.spec().role);
+            let is_relayed = cell.keepers().chain([me]).any(|node| fleet.is_relay(node));
+            let rests_here = role >= self.storage.custody.final_roles[1].max(Role::Lander)
+                && (role == Role::Archive || !is_relayed);
             // A tidy token would stay below that of a full lander, and so never free its copy.
             facts.join(&if relieves {
                 cell.take(me)

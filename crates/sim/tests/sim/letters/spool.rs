@@ -120,3 +120,23 @@ fn a_pack_that_cannot_be_spooled_is_sent_ever_more_rarely_until_it_can() -> Outc
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_backlog_crosses_a_small_relay_as_fast_as_its_room_comes_back() -> Outcome {
+    let sky = Sky::default().near("lander-1", "lander-2").near("lander-1", "relay-1");
+    let sky = sky.near("lander-2", "relay-1");
+    let sky = sky.row((0, DAY), ["relay-1", "archive-1"], [20_000_000; 2], 30 * SECOND);
+    let script = Script::new().landers(2).nodes("relay", 1, "storage = '40 MB'");
+    let script = script.nodes("archive", 1, "storage = '1 GB'\nslots = 0");
+    let mut world = script.file("contacts.csv", &sky.file()).start();
+    let [mars, _] = ends(&world);
+    for item in 0..40 {
+        world.put_now(mars, &format!("raw/{item}"), 5 * MB)?;
+        world.command(mars, Command::Flush)?;
+    }
+    // Three packs fit at a time, and the relay tells of its room every two minutes.
+    world.run_until(30 * MINUTE)?;
+    assert_eq!(count(&world, "archive-1", "raw"), 40);
+    audited(world);
+    Ok(())
+}
