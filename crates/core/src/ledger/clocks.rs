@@ -117,18 +117,28 @@ impl Clocks {
         }
     }
 
-    /// Whether it is of an earlier start, has been unheard of for long, and times no lease.
-    fn is_spent(&self, start: StartId, clock: &Clock, now: Millis) -> bool {
-        self.bound_of(clock, now) - clock.reading > KEPT_FOR
-            && !self.leased.contains(&start)
-            && self.last_heard(start.node, now).is_some_and(|(latest, _)| latest != start)
+    /// Tells of each clock, in their order, whether it is of an earlier start, has been unheard of for
+    /// long, and times no lease. A node can have hundreds, so its latest is looked for only once.
+    fn test_of_spent(&self, now: Millis) -> impl FnMut(StartId, &Clock) -> bool {
+        let mut latest: Option<StartId> = None;
+        move |start, clock| {
+            if self.bound_of(clock, now) - clock.reading <= KEPT_FOR || self.leased.contains(&start)
+            {
+                return false;
+            }
+            if latest.is_none_or(|it| it.node != start.node) {
+                latest = self.last_heard(start.node, now).map(|(start, _)| start);
+            }
+            latest != Some(start)
+        }
     }
 
     /// Drops the spent clocks, given those that leases name. Without a bound a lease can only seem to
     /// last longer, so this is always safe.
     pub fn forget_old(&mut self, leased: BTreeSet<StartId>, now: Millis) {
         self.leased = leased;
-        let old = self.others.iter().filter(|&(&start, clock)| self.is_spent(start, clock, now));
+        let mut is_spent = self.test_of_spent(now);
+        let old = self.others.iter().filter(move |&(&start, clock)| is_spent(start, clock));
         let old: Vec<_> = old.map(|(&start, _)| start).collect();
         old.iter().for_each(|start| _ = self.others.remove(start));
     }
@@ -136,7 +146,8 @@ impl Clocks {
     /// A spent clock is left out, or nodes would hand it back to each other for ever.
     pub fn beacons(&self, now: Millis) -> impl Iterator<Item = Beacon> {
         let own = Beacon { start: self.me, reading_s: (now / SECOND) as u32, age_s: 0 };
-        let live = self.others.iter().filter(move |&(&start, it)| !self.is_spent(start, it, now));
+        let mut is_spent = self.test_of_spent(now);
+        let live = self.others.iter().filter(move |&(&start, it)| !is_spent(start, it));
         let others = live.map(move |(&start, clock)| Beacon {
             start,
             reading_s: (clock.reading / SECOND) as u32,

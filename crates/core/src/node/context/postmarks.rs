@@ -31,7 +31,8 @@ impl Context {
         if node != self.me
             && self.fleet.contains(node)
             && (self.reading_s(postmark.start) < postmark.reading_s
-                || self.clocks.last_heard(node, self.now).is_none())
+                || !self.clocks.knows(postmark.start)
+                    && self.clocks.last_heard(node, self.now).is_none())
             && self.postmarks.get(&node).is_none_or(is_later)
         {
             self.postmarks.insert(node, postmark);
