@@ -15,10 +15,11 @@ use crate::ledger::decrees::ReleaseId;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
-use crate::node::{Missing, Prints, PrintsKey, Remains};
+use crate::node::{Missing, Prints, PrintsKey, Remains, SavedTickets};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::power::Spending;
-use crate::sync::Bookmark;
+use crate::sync::sweeps::Headway;
+use crate::sync::{Bookmark, Legacy};
 use crate::time::Millis;
 use crate::wire::Postmark;
 
@@ -94,6 +95,12 @@ pub enum Record {
     Spending(Spending),
     /// Those of the readings in [`Clocks`](Self::Clocks).
     Postmarks(Vec<Postmark>),
+    /// What a correspondent last confirmed of this node's ledger.
+    Legacy(NodeId, Arc<Legacy>),
+    /// The sweeps that the node knows. The repair of a store drops this and the next.
+    Headway(Arc<Headway>),
+    /// The packs that wait for those.
+    Tickets(Arc<SavedTickets>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -130,6 +137,9 @@ pub enum RecordKey {
     Volume(u32),
     Spending,
     Postmarks,
+    Legacy(NodeId),
+    Headway,
+    Tickets,
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -180,6 +190,9 @@ impl Record {
             Self::Postmarks(_) => RecordKey::Postmarks,
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
+            Self::Legacy(reader, _) => RecordKey::Legacy(*reader),
+            Self::Headway(_) => RecordKey::Headway,
+            Self::Tickets(_) => RecordKey::Tickets,
             Self::Trend(_) => RecordKey::Trend,
             Self::Bookmarks(writer, _) => RecordKey::Bookmarks(*writer),
             Self::Volume(number, _) => RecordKey::Volume(*number),

@@ -97,7 +97,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
             kept = rebuild::read(old, &database, &files)?;
         }
         // They vouch for facts that the damage may have taken.
-        kept.records.retain(|record| !matches!(record, Record::Bookmarks(..)));
+        kept.records.retain(|record| {
+            !matches!(record, Record::Bookmarks(..) | Record::Headway(_) | Record::Tickets(_))
+        });
         restored = restore_packs(&database, &heap_dir, &files, &mut kept)?;
         // The count never goes back, or a database from before the repair would pass for current.
         kept.commits = kept.commits.max(survey.commits) + 1;

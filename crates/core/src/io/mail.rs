@@ -97,6 +97,8 @@ pub struct Leaf {
     pub last: u64,
     /// If the chapter begins an edition, the edition that it follows. With 0 it has everything.
     pub base: Option<u64>,
+    /// Everything, that is, but what came up to this edition of an earlier start of the writer.
+    pub inherits: Option<(StartId, u64)>,
     pub ends_edition: bool,
     pub bytes: Bytes,
 }

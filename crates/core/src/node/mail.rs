@@ -107,6 +107,7 @@ impl Node {
     /// Call at the end of a step, once the couriers have been given their packs.
     pub(super) fn post_letters(&mut self) {
         self.storage_mut().clear_spool();
+        self.transport_mut().save_legacies_in_time();
         // A pack that has been posted may be stored without a word of it ever coming back.
         if self.transport_mut().post_letters() {
             self.storage_mut().link_ended();

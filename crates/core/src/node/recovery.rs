@@ -48,6 +48,9 @@ impl Node {
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::Trend(trend) => self.storage.resume_runway(trend),
                 Record::Bookmarks(writer, all) => self.transport_mut().load_bookmarks(writer, all),
+                Record::Legacy(reader, legacy) => self.transport_mut().load_legacy(reader, &legacy),
+                Record::Headway(headway) => self.storage_mut().load_headway(&headway),
+                Record::Tickets(tickets) => self.storage_mut().load_tickets(&tickets),
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)

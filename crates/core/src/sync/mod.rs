@@ -41,7 +41,7 @@ use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::known::Had;
-pub use self::letters::{Bookmark, Editions, Mark, Reading, Report};
+pub use self::letters::{Bookmark, Editions, Legacy, Mark, Reading, Report};
 use self::listing::{Choice, Listing, ShortDigest};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;

@@ -8,7 +8,8 @@
 //! A fact can still fall behind, if its node hands it to one that has already signed, and then
 //! loses its disk. A [`Ticket`] therefore takes two sweeps, one after the other.
 //!
-//! Sweeps are kept in memory only, so no old disk can bring back a signature without its facts.
+//! A node stores its sweeps no sooner than the facts that came with them.
+//! So no old disk can bring back a signature without its facts.
 
 use std::collections::BTreeMap;
 
@@ -102,30 +103,73 @@ impl SweepSet {
     }
 }
 
-/// Stands for a moment in one start. Once it has passed, this node has every fact in its scope that
+/// Stands for a moment. Once it has passed, this node has every fact in its scope that
 /// any node which is not retired knew then, or came to know before it had all that this node knew then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(u32);
+
+/// What a node keeps over a restart. A sweep can take longer than any start on its way lasts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Headway {
+    known: Vec<Sweep>,
+    ended: u32,
+    wanted: u32,
+    under_way: Option<(u32, StartId)>,
+}
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sweeps {
     me: StartId,
     known: SweepSet,
-    /// How many of its own this start has seen end, and how many its tickets call for.
+    /// How many of its own this node has seen end, and how many its tickets call for.
     ended: u32,
     wanted: u32,
-    is_under_way: bool,
+    under_way: Option<(u32, StartId)>,
+    #[serde(skip)]
+    is_unsaved: bool,
 }
 
 impl Sweeps {
     pub fn new(me: StartId) -> Self {
-        Self { me, known: SweepSet::default(), ended: 0, wanted: 0, is_under_way: false }
+        Self {
+            me,
+            known: SweepSet::default(),
+            ended: 0,
+            wanted: 0,
+            under_way: None,
+            is_unsaved: false,
+        }
+    }
+
+    pub fn resume(me: StartId, Headway { known, ended, wanted, under_way }: Headway) -> Self {
+        let known = SweepSet(known.into_iter().map(|sweep| (sweep.by.node, sweep)).collect());
+        Self { me, known, ended, wanted, under_way, is_unsaved: false }
+    }
+
+    pub fn headway(&self) -> Headway {
+        let Self { ended, wanted, under_way, .. } = *self;
+        Headway { known: self.known.0.values().cloned().collect(), ended, wanted, under_way }
+    }
+
+    /// The headway, if it has changed since the last call.
+    pub fn take_unsaved(&mut self) -> Option<Headway> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.headway())
+    }
+
+    /// It changes whenever one of this node's own begins or ends.
+    pub fn stage(&self) -> (u32, bool) {
+        (self.ended, self.under_way.is_some())
+    }
+
+    fn own(&self) -> Option<&Sweep> {
+        self.known.0.get(&self.me.node).filter(|it| self.under_way == Some((it.number, it.by)))
     }
 
     /// A ticket for this moment. Every contact in the fleet carries some bytes for each node that has asked.
     pub fn ask(&mut self) -> Ticket {
-        self.wanted = self.ended + u32::from(self.is_under_way) + SWEEPS_A_TICKET;
-        Ticket(self.wanted)
+        let wanted = self.ended + u32::from(self.under_way.is_some()) + SWEEPS_A_TICKET;
+        self.is_unsaved |= std::mem::replace(&mut self.wanted, wanted) != wanted;
+        Ticket(wanted)
     }
 
     pub fn has_passed(&self, ticket: Ticket) -> bool {
@@ -145,6 +189,7 @@ impl Sweeps {
             sweep.signed.0.insert(self.me.node.0..=self.me.node.0);
             is_news |= self.known.join(&sweep);
         }
+        self.is_unsaved |= is_news;
         is_news
     }
 
@@ -154,9 +199,9 @@ impl Sweeps {
         let mut has_begun = false;
         while self.ended < self.wanted {
             let latest = self.known.0.get(&self.me.node);
-            match latest.filter(|sweep| self.is_under_way && sweep.by == self.me) {
+            match self.own() {
                 Some(own) if own.unsigned(nodes).all(&is_retired) => {
-                    (self.ended, self.is_under_way) = (self.ended + 1, false);
+                    (self.ended, self.under_way) = (self.ended + 1, None);
                 }
                 Some(_) => break,
                 // The first, the next, or one in place of a sweep that an earlier start's has replaced.
@@ -164,16 +209,16 @@ impl Sweeps {
                     let number = latest.map_or(0, |sweep| sweep.number.saturating_add(1));
                     let signed = Signers([self.me.node.0..=self.me.node.0].into());
                     self.known.0.insert(self.me.node, Sweep { number, by: self.me, signed });
-                    (self.is_under_way, has_begun) = (true, true);
+                    (self.under_way, has_begun) = (Some((number, self.me)), true);
                 }
             }
+            self.is_unsaved = true;
         }
         has_begun
     }
 
     /// Which of so many `nodes` have yet to sign this node's sweep, if one is under way.
     pub fn unsigned(&self, nodes: usize) -> Vec<NodeId> {
-        let own = self.known.0.get(&self.me.node).filter(|_| self.is_under_way);
-        own.map_or_else(Vec::new, |sweep| sweep.unsigned(nodes).collect())
+        self.own().map_or_else(Vec::new, |sweep| sweep.unsigned(nodes).collect())
     }
 }

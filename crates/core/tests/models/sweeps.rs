@@ -3,7 +3,7 @@
 //! Node 0 is the keeper. Facts cross a link one at a time and in any order, and any of them can be
 //! lost. A letter is all that a node knew at one moment, and may be read at any later time, and again.
 
-use corvid_core::sync::sweeps::{SweepSet, Sweeps, Ticket};
+use corvid_core::sync::sweeps::{Headway, SweepSet, Sweeps, Ticket};
 use serde::Serialize;
 
 use crate::explore::{Broken, Model, bound, breaks, holds, holds_on_walks};
@@ -28,6 +28,7 @@ struct World {
     lost_disks: u8,
     restarts: u8,
     letters: u8,
+    has_backups: bool,
     flaw: Option<Flaw>,
 }
 
@@ -50,6 +51,8 @@ struct Node {
 struct State {
     nodes: Vec<Node>,
     ticket: Ticket,
+    /// A node's disk at some earlier time.
+    backup: Option<(usize, Facts, Headway)>,
     letter: Option<(Facts, SweepSet)>,
     /// The keeper has begun a sweep in place of one that ended.
     has_one_ended: bool,
@@ -69,7 +72,10 @@ enum Action {
     Write(usize),
     Read(usize),
     Restart(usize),
+    Resume(usize),
     LoseDisk(usize),
+    BackUp(usize),
+    Restore,
 }
 
 impl State {
@@ -80,10 +86,19 @@ impl State {
         node.facts.hold |= facts.hold;
         node.was_told |= facts.release;
         node.sweeps.sign(sweeps);
-        self.has_one_ended |= to == 0 && node.sweeps.unsigned(count).is_empty();
         node.sweeps.advance(count, |_| false);
+        self.has_one_ended |= to == 0 && node.sweeps.stage().0 > 0;
     }
 
+    /// The node starts with this on its disk.
+    fn resume(&mut self, index: usize, headway: Headway) {
+        let node = &mut self.nodes[index];
+        node.life += 1;
+        node.sweeps = Sweeps::resume(start(index, node.life.wrapping_mul(167)), headway);
+        self.hear(index, Facts::default(), SweepSet::default());
+    }
+
+    /// The node starts with no sweeps, as after the repair of its store.
     fn restart(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.life += 1;
@@ -114,6 +129,7 @@ impl Model for World {
         let mut state = State {
             nodes,
             ticket,
+            backup: None,
             letter: None,
             has_one_ended: false,
             lost_disks,
@@ -137,6 +153,12 @@ impl Model for World {
             change(&mut next);
             steps.push((action, next));
         };
+        if let Some((a, facts, headway)) = state.backup.as_ref().filter(|_| state.lost_disks > 0) {
+            step(Action::Restore, &|it| {
+                (it.lost_disks, it.backup, it.nodes[*a].facts) = (it.lost_disks - 1, None, *facts);
+                it.resume(*a, headway.clone());
+            });
+        }
         for (a, Node { facts, was_told, sweeps, .. }) in state.nodes.iter().enumerate() {
             if !was_told && state.nodes.iter().all(|node| !node.facts.hold) {
                 step(Action::Hold(a), &|it| it.nodes[a].facts.hold = true);
@@ -166,6 +188,13 @@ impl Model for World {
                     it.restarts -= 1;
                     it.restart(a);
                 });
+                step(Action::Resume(a), &|it| {
+                    it.restarts -= 1;
+                    it.resume(a, sweeps.headway());
+                });
+            }
+            if self.has_backups && state.lost_disks > 0 && state.backup.is_none() {
+                step(Action::BackUp(a), &|it| it.backup = Some((a, *facts, sweeps.headway())));
             }
             if state.lost_disks > 0 && a != 0 {
                 step(Action::LoseDisk(a), &|it| {
@@ -198,7 +227,8 @@ impl World {
     }
 }
 
-const THREE: World = World { nodes: 3, lost_disks: 1, restarts: 0, letters: 0, flaw: None };
+const THREE: World =
+    World { nodes: 3, lost_disks: 1, restarts: 0, letters: 0, has_backups: false, flaw: None };
 
 #[test]
 fn no_hold_is_missed_though_a_disk_is_lost() {
@@ -207,9 +237,14 @@ fn no_hold_is_missed_though_a_disk_is_lost() {
 }
 
 #[test]
+fn nor_if_an_old_disk_brings_its_sweeps_back() {
+    holds(World { has_backups: true, restarts: bound(0, 1), letters: bound(0, 1), ..THREE });
+}
+
+#[test]
 fn nor_if_letters_come_late_or_twice() {
     holds(World { letters: bound(1, 2), restarts: bound(0, 1), ..THREE });
-    let large = World { nodes: 5, restarts: 2, letters: 4, ..THREE };
+    let large = World { nodes: 5, restarts: 2, letters: 4, has_backups: true, ..THREE };
     holds_on_walks(large, bound(300, 100_000));
 }
 

@@ -36,6 +36,7 @@ pub use self::intake::Source;
 use self::loans::Loans;
 pub use self::packing::Leftover;
 use self::packing::Packing;
+pub use self::reclaiming::SavedTickets;
 use self::relayed::Relayed;
 use self::releases::Releases;
 use self::repairs::Repairs;
@@ -62,6 +63,7 @@ pub struct Storage {
     disk: Disk,
     runway: Runway,
     releases: Releases,
+    tickets: reclaiming::Tickets,
 }
 
 impl Storage {
@@ -79,6 +81,7 @@ impl Storage {
             disk: Disk::default(),
             runway: Runway::default(),
             releases: Releases::default(),
+            tickets: reclaiming::Tickets::default(),
         }
     }
 

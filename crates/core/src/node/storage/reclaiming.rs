@@ -5,6 +5,9 @@
 //! [sweeps](crate::sync::sweeps) have passed or its room is needed. The keeper then *marks* it in its
 //! tokens. That fact overrides every other about the pack, so no copy that turns up later is kept.
 
+mod tickets;
+
+pub use self::tickets::{SavedTickets, Tickets};
 use super::Storage;
 use super::eviction::TIME_TO_READ;
 use super::holds::Hold;
@@ -183,7 +186,7 @@ impl StorageMut<'_> {
         let earlier = self.storage.releases.reclaimable.get(pack).map(|entry| entry.ticket);
         let mut ticket = earlier.flatten();
         if ticket.is_none() && self.is_sweeper() {
-            ticket = Some(self.cx.sync.sweeps.ask());
+            ticket = Some(self.storage.tickets.issue(pack, &mut self.cx.sync.sweeps));
         }
         let entry = Entry {
             class,
@@ -209,6 +212,7 @@ impl StorageMut<'_> {
 
     /// Makes the pack an ordinary one again, with whatever repair that calls for.
     fn withdraw(&mut self, pack: PackId) {
+        self.storage.tickets.void(pack);
         if !self.storage.releases.reclaimable.remove(pack) {
             return;
         }
@@ -271,6 +275,7 @@ impl StorageMut<'_> {
             let fact = if is_undrained { cell.drop_for_room(me) } else { Some(cell.release()) };
             self.cx.ledger.add_to_pack(pack, fact.expect("only a keeper deletes an unmarked pack"));
         }
+        self.storage.tickets.forget(pack);
         self.unshelve(pack);
     }
 
@@ -318,6 +323,7 @@ impl StorageMut<'_> {
         if self.cx.sync.is_scoped() {
             for (plan, _) in self.tasks_around(pack) {
                 self.cx.sync.take_plan(plan);
+                self.storage.tickets.plans.insert(plan);
             }
         }
     }

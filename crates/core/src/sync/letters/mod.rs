@@ -7,6 +7,7 @@
 //! An edition is made of *chapters*, which are merged one at a time, and those of numbered
 //! [leaves](crate::io::mail::Leaf), which fit in any letter. An edition goes by the number of its last leaf.
 
+mod legacy;
 mod reading;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ mod writing;
 
 use std::sync::Arc;
 
+pub use self::legacy::Legacy;
 pub use self::reading::{Bookmark, Reading, Report};
 pub use self::writing::Editions;
 use super::known::{Had, Known};
@@ -54,8 +56,13 @@ impl Sync {
         ledger: &Ledger,
         Mark(had): &Mark,
         scope: &Option<Box<Scope>>,
+        legacy: Option<&Legacy>,
     ) -> (Vec<SyncMessage>, Mark) {
-        let keys = Vec::from_iter(had.changed(ledger, scope).into_iter().map(|(key, _)| key));
+        let mut keys = Vec::from_iter(had.changed(ledger, scope).into_iter().map(|(key, _)| key));
+        let has_old = had.version == 0 || had.scope.as_deref() != scope.as_deref();
+        if let Some(unchanged) = legacy.filter(|_| has_old).map(|it| it.unchanged(ledger)) {
+            keys.retain(|key| unchanged.binary_search(key).is_err());
+        }
         let mut shards = Known::new(had.clone()).news(ledger, &keys);
         shards.sort_by_key(|(key, _)| key.rank());
         let parcels = Parcel::cut_at(shards, self.limits.parcel_bytes);

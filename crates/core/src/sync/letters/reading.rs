@@ -111,7 +111,8 @@ impl Reading {
     }
 
     /// Takes the leaves of an [opened](Self::open) letter, and gives the messages whose turn has come.
-    pub fn read(&mut self, writer: StartId, leaves: Vec<Leaf>) -> Vec<Bytes> {
+    pub fn read(&mut self, writer: StartId, mut leaves: Vec<Leaf>) -> Vec<Bytes> {
+        leaves.retain(|leaf| leaf.inherits.is_none_or(|(start, it)| it <= self.level(start)));
         let Some(start) = self.starts.get_mut(&writer) else { return Vec::new() };
         let mut messages = Vec::new();
         for leaf in leaves {

@@ -118,7 +118,15 @@ fn leaves_behind_a_gap_take_bounded_memory_and_keep_no_later_edition_out() {
     let mut reading = Reading::default();
     let leaf = |number, base, bytes| {
         let (base, bytes) = (Some(base), Bytes(bytes));
-        Leaf { number, first: number, last: number, base, ends_edition: true, bytes }
+        Leaf {
+            number,
+            first: number,
+            last: number,
+            base,
+            inherits: None,
+            ends_edition: true,
+            bytes,
+        }
     };
     let starts = (0..=40).rev().map(|life| StartId { nonce: [life; 6], ..WRITER });
     for (number, writer) in (2..100).zip(starts.chain(std::iter::repeat(WRITER))) {

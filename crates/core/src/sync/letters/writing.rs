@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Mark, Report};
+use super::{Legacy, Mark, Report};
+use crate::ids::StartId;
 use crate::io::mail::{Bytes, Leaf};
 use crate::sync::SyncMessage;
 use crate::wire::Message;
@@ -30,6 +31,8 @@ pub struct Editions {
     level: u64,
     /// Of that edition and the later ones.
     marks: BTreeMap<u64, Mark>,
+    /// What the reader is taken to have from an earlier start.
+    pub legacy: Option<Legacy>,
 }
 
 impl Editions {
@@ -72,12 +75,13 @@ impl Editions {
         let was_empty = self.backlog.is_empty();
         for (place, chapter) in chapters.iter().enumerate() {
             let (base, ends_edition) = ((place == 0).then_some(base), place + 1 == chapters.len());
+            let inherits = self.legacy.as_ref().filter(|_| base == Some(0)).map(|it| it.edition);
             let first = self.numbered + 1;
             self.numbered += chapter.len().div_ceil(LEAF_BYTES) as u64;
             self.backlog_bytes += chapter.len();
             for (number, bytes) in (first..).zip(chapter.chunks(LEAF_BYTES)) {
                 let (last, bytes) = (self.numbered, Bytes(bytes.into()));
-                let leaf = Leaf { number, first, last, base, ends_edition, bytes };
+                let leaf = Leaf { number, first, last, base, inherits, ends_edition, bytes };
                 self.backlog.insert(number, (leaf, u64::MAX));
                 self.unsent.insert(number);
             }
@@ -102,6 +106,14 @@ impl Editions {
     /// Takes the reader to have nothing, so that the next edition has everything.
     pub fn start_over(&mut self) {
         *self = Self { numbered: self.numbered, ..Self::default() };
+    }
+
+    /// Starts over if these reports show that the reader cannot read what builds on the legacy.
+    pub fn check_legacy(&mut self, reports: &[(StartId, Report)]) {
+        let Some((start, edition)) = self.legacy.as_ref().map(|it| it.edition) else { return };
+        if self.level == 0 && !reports.iter().any(|(of, it)| *of == start && it.level >= edition) {
+            self.start_over();
+        }
     }
 
     /// Takes in the reader's latest report, and lines up again what that shows to be lost.

@@ -64,8 +64,8 @@ impl TransportMut<'_> {
 
     pub fn hear_bulletin(&mut self, letter: &Letter, mut bulletin: Bulletin) {
         let (from, now) = (letter.writer.node, self.cx.now);
-        let report = bulletin.reports.into_iter().find(|&(start, _)| start == self.cx.start);
-        let report = report.map(|(_, report)| report).unwrap_or_default();
+        let report = bulletin.reports.iter().find(|(start, _)| *start == self.cx.start);
+        let report = report.map(|(_, report)| report.clone()).unwrap_or_default();
         let correspondent = self.transport.correspondents.entry(from).or_default();
         let other_start = correspondent.latest.filter(|&(start, ..)| start != letter.writer);
         // A new start whose wall clock has gone back counts once it has heard a later letter.
@@ -78,6 +78,7 @@ impl TransportMut<'_> {
         correspondent.latest = Some((letter.writer, letter.written, report.heard));
         correspondent.airtime_at_bulletin = correspondent.count_airtime(now);
         correspondent.editions.hear(&report);
+        correspondent.editions.check_legacy(&bulletin.reports);
 
         if is_new_start {
             (correspondent.scope, correspondent.is_edition_due) = (None, true);

@@ -4,6 +4,7 @@
 //! They share no work, since that takes answers within seconds.
 
 mod bulletins;
+mod legacies;
 mod overtaking;
 mod posting;
 mod ration;
@@ -63,6 +64,8 @@ pub struct Correspondent {
     /// Messages for the next edition.
     enclosures: Vec<Message>,
     edition_ration: Ration,
+    /// The edition of the last legacy that this start drew up, and when it may draw up the next.
+    bequeathed: (u64, Millis),
 
     is_bulletin_due: bool,
     bulletin_ration: Ration,

@@ -143,7 +143,8 @@ impl TransportMut<'_> {
         let (correspondent, sync) = (&self.transport.correspondents[&to], &self.cx.sync);
         let start = correspondent.latest.map(|(start, ..)| start);
         let scope = &self.transport.scope_of(self.cx, to);
-        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope);
+        let legacy = correspondent.editions.legacy.as_ref();
+        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope, legacy);
         // A signature stands for all that is in the signer's scope, so each side must know the other's.
         if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
             messages.extend(sync.scope().map(SyncMessage::Widen));

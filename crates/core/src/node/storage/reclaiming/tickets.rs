@@ -1,0 +1,92 @@
+//! Keeping the wait for sweeps on disk, or a keeper that restarts every night might never see its end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{PackId, PlanId, StartId};
+use crate::io::Write;
+use crate::node::access::StorageMut;
+use crate::record::Record;
+use crate::sync::sweeps::{Headway, Sweeps, Ticket};
+use crate::vault::PackSet;
+
+/// The tickets that have yet to pass, also those of packs that this start has not judged yet.
+#[derive(Debug, Default)]
+pub struct Tickets {
+    waiting: BTreeMap<Ticket, PackSet>,
+    /// The distant plans that this start has taken for the sake of released packs.
+    pub plans: BTreeSet<PlanId>,
+    /// Those that an earlier start took, and the last ticket that rests on them.
+    inherited: Option<(Ticket, Vec<PlanId>)>,
+    /// That of the sweeps when the tickets were last written.
+    stage: (u32, bool),
+    /// The disk may have the ticket of a pack that has been held since.
+    is_stale: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedTickets {
+    packs: Vec<(Ticket, StartId, Range<u32>)>,
+    plans: Vec<PlanId>,
+}
+
+impl Tickets {
+    /// The ticket that the pack has, or else one for this moment.
+    pub fn issue(&mut self, pack: PackId, sweeps: &mut Sweeps) -> Ticket {
+        let earlier = self.waiting.iter().find(|(_, packs)| packs.contains(pack));
+        let ticket = earlier.map_or_else(|| sweeps.ask(), |(&ticket, _)| ticket);
+        self.waiting.entry(ticket).or_default().insert(pack);
+        ticket
+    }
+
+    /// Tells whether it had one.
+    pub fn forget(&mut self, pack: PackId) -> bool {
+        self.waiting.values_mut().any(|packs| packs.remove(pack))
+    }
+
+    pub fn void(&mut self, pack: PackId) {
+        self.is_stale |= self.forget(pack);
+    }
+}
+
+impl StorageMut<'_> {
+    pub fn load_headway(&mut self, headway: &Headway) {
+        self.cx.sync.sweeps = Sweeps::resume(self.cx.start, headway.clone());
+        self.storage.tickets.stage = self.cx.sync.sweeps.stage();
+    }
+
+    /// A signature stands only for what is in the keeper's scope, so that is widened before any comes.
+    pub fn load_tickets(&mut self, SavedTickets { packs, plans }: &SavedTickets) {
+        let Tickets { waiting, inherited, .. } = &mut self.storage.tickets;
+        for (ticket, start, seqs) in packs.iter().cloned() {
+            waiting.entry(ticket).or_default().insert_run(start, seqs);
+        }
+        plans.iter().for_each(|&plan| self.cx.sync.take_plan(plan));
+        *inherited = waiting.keys().last().map(|&last| (last, plans.clone()));
+    }
+
+    /// Call in every step, once sweeps have been signed.
+    pub fn save_tickets(&mut self) {
+        let (tickets, sweeps) = (&mut self.storage.tickets, &self.cx.sync.sweeps);
+        // A ticket that is lost before the next sweep begins is as good as the one that replaces it.
+        if std::mem::take(&mut tickets.is_stale) || sweeps.stage() != tickets.stage {
+            tickets.stage = sweeps.stage();
+            // So an old disk deletes nothing before it has heard from another node.
+            tickets.waiting.retain(|&ticket, _| !sweeps.has_passed(ticket));
+            tickets.inherited.take_if(|(ticket, _)| sweeps.has_passed(*ticket));
+            let mut packs = Vec::new();
+            for (&ticket, waiting) in &tickets.waiting {
+                packs.extend(waiting.runs().map(|(start, seqs)| (ticket, start, seqs)));
+            }
+            let inherited = tickets.inherited.iter().flat_map(|(_, plans)| plans);
+            let plans = BTreeSet::from_iter(inherited.chain(&tickets.plans).copied());
+            let saved = SavedTickets { packs, plans: plans.into_iter().collect() };
+            self.cx.write(Write::Put(Record::Tickets(saved.into())));
+        }
+        if let Some(headway) = self.cx.sync.sweeps.take_unsaved() {
+            self.cx.write(Write::Put(Record::Headway(headway.into())));
+        }
+    }
+}
