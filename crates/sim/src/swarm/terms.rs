@@ -13,6 +13,8 @@ const LEAST_MEMBERS: usize = 4;
 pub fn check_terms(world: &Simulation) -> Result<(), String> {
     let fleet = &world.scenario().fleet;
     let living = Vec::from_iter(fleet.ids().filter_map(|id| world.node(id)));
+    // A relay can have no seat.
+    let eligible = living.iter().filter(|node| !fleet.is_relay(node.start_id().node)).count();
     for (plan, header) in living.iter().flat_map(|node| node.inspect(0).headers()) {
         let terms_at = |node: &Node| node.ledger().terms(PanelId::of(&header.witnesses)).cloned();
         let terms = terms_at(living[0]);
@@ -20,11 +22,11 @@ pub fn check_terms(world: &Simulation) -> Result<(), String> {
         let is_sound = open.is_some_and(|term| {
             term.seats.iter().all(|&seat| match world.node(seat.node) {
                 Some(node) => node.start_id() == seat,
-                None => living.len() < LEAST_MEMBERS,
+                None => eligible < LEAST_MEMBERS,
             })
         });
         // Two survivors of three may have to wait for an operator.
-        let may_wait = living.len() < 3 && living.len() < fleet.nodes.len();
+        let may_wait = eligible < 3 && living.len() < fleet.nodes.len();
         if !(is_sound && living.iter().all(|node| terms_at(node) == terms) || may_wait) {
             let live = terms.iter().flat_map(|terms| terms.live());
             let seats = live.map(|term| Vec::from_iter(term.seats.iter().map(|it| it.to_string())));

@@ -1,6 +1,6 @@
 //! The swarm with a hostile post, and the bugs that it must catch.
 
-use corvid_sim::swarm::{Case, FIRST_MAILED_SEED};
+use corvid_sim::swarm::{Case, FIRST_MAILED_SEED, FIRST_RELAYED_SEED};
 
 /// Some mailed seeds take minutes, so these are among the quickest of the first sixty.
 const SEEDS: [[u64; 7]; 3] =
@@ -63,6 +63,11 @@ fn terms_open_though_most_nodes_restart_within_a_few_round_trips() {
 #[test]
 fn mailed_with_plans_that_have_a_start() {
     check(&[1_000_000, 1_000_001, 1_000_002]);
+}
+
+#[test]
+fn mailed_with_relays_and_named_homes() {
+    check(&[7, 10, 11, 12, 14].map(|seed| FIRST_RELAYED_SEED - FIRST_MAILED_SEED + seed));
 }
 
 #[cfg(debug_assertions)]
