@@ -97,7 +97,9 @@ fn losses_in_the_first_part_of_a_cut_pack_are_made_good_with_its_second() -> Out
 #[test]
 fn letters_that_come_last_first_bring_every_pack() -> Outcome {
     let options = Options { reversed_post: Some(2 * HOUR), ..Options::default() };
-    let mut world = Sky::default().down(MINUTE, HOUR).script().start_exactly(options);
+    // At this rate, most letters have no consignment.
+    let sky = Sky::default().row((0, HOUR), ["lander-1", "archive-1"], [128_000, 0], LIGHT_TIME);
+    let mut world = sky.script().start_exactly(options);
     let [mars, _] = ends(&world);
     (0..4_000).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), 5_000))?;
     world.run_until(5 * HOUR)?;
