@@ -1,5 +1,7 @@
 # Letters on real nodes
 
+The last three open faults are [mended](half-arrived-packs.md#other-faults-of-the-post).
+
 A model that had not written [letters](letters.md) ran fleets of three to seven real nodes, and moved Earth's folders itself. Each case ran once.
 
 ## What held

@@ -1,5 +1,7 @@
 # Links without a round trip carry letters
 
+Stray pieces are now [kept](half-arrived-packs.md), and a start [no longer sends its whole ledger](restarts-and-letters.md).
+
 **The problem.** A session needs eleven one-way delays before a pack is saved. On the CCSDS Mars traces only 47 of 151 passes were that long, and with one-way passes
 or at 24 light-minutes nothing arrived. With the delay set to a second the same scheduler met both bounds, so only the transport had to change.
 

@@ -1,5 +1,7 @@
 # What the failing mailed seeds were
 
+Seed 132 is taken up in [restarts and letters](restarts-and-letters.md), and 229 in [half-arrived packs](half-arrived-packs.md).
+
 Each seed was traced with `corvid swarm --seeds N --trace NODE`. Short numbers count from 3000000000.
 
 ## 109: a pack with one copy waited behind packs with two

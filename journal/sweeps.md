@@ -1,5 +1,7 @@
 # Released data waits for two sweeps, or for a need of its room
 
+Sweeps now [outlast a restart](restarts-and-letters.md#sweeps).
+
 The cancel that overtook a pin is closed by [announcing holds](holds-are-announced.md).
 
 **The problem.** A keeper deleted on its own knowledge. A pin, plan or retry that was given elsewhere, before its node had heard of the release, lost its data though every disk
