@@ -4,7 +4,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 
 | Fault | How it is known |
 | --- | --- |
-| A rover that relays by letter [drops a pack's pieces](mailed-seeds.md) again and again, so that a task never gets its input | Seed 3000000229, which takes minutes |
+| A group that has a plan's definition, but never got its tokens, runs none of it while every node that knows them stays away | Seed 3002000035 |
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
@@ -15,6 +15,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | `wait` [goes on](saying-that-raw-data-is-lost.md) for a task whose raw input went with a destroyed node. `why` says that it may be lost | Read |
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
-| A backlog [pauses for up to half an hour](letters-on-real-nodes.md#what-is-open) behind a small relay whose links are idle | Seen |
-| Packs are [sent again](letters-on-real-nodes.md#what-is-open) if their letters come in reverse, and over and over while the reader's spool cannot be written | Seen |
 | A run stays sure after [a pause that the warden cannot see](pausing-a-run.md#what-is-left), as of one untraced step. That may cut a blocked write short | Read |
