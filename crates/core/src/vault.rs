@@ -3,14 +3,14 @@
 //! A lander or archive gains hundreds of thousands of items a sol, so it *stows* the packs that
 //! have come to rest: their manifests leave memory, and its driver indexes their names.
 
+mod pack_set;
+
 use std::fmt::Debug;
-use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeSet;
-
+pub use self::pack_set::PackSet;
 use crate::book::{Book, Pages};
-use crate::ids::{NameKey, PackId, StartId};
+use crate::ids::{NameKey, PackId};
 use crate::ledger::cabinet::Volume;
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{HOUR, Millis};
@@ -90,93 +90,6 @@ impl Inventory {
             self.items -= pack.items.len() as u64;
             self.bytes -= pack.size();
         }
-    }
-}
-
-/// A set of packs, kept as ranges of their places in the order of ids.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PackSet(RangeSet<(StartId, u64)>);
-
-impl PackSet {
-    fn place(pack: PackId) -> Range<(StartId, u64)> {
-        (pack.start, pack.seq.into())..(pack.start, u64::from(pack.seq) + 1)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn contains(&self, pack: PackId) -> bool {
-        self.0.contains(&Self::place(pack).start)
-    }
-
-    /// Tells whether it is new.
-    pub fn insert(&mut self, pack: PackId) -> bool {
-        let is_new = !self.contains(pack);
-        self.0.insert(Self::place(pack));
-        is_new
-    }
-
-    pub fn insert_run(&mut self, start: StartId, seqs: Range<u32>) {
-        self.0.insert((start, seqs.start.into())..(start, seqs.end.into()));
-    }
-
-    /// Tells whether it was there.
-    pub fn remove(&mut self, pack: PackId) -> bool {
-        let was_there = self.contains(pack);
-        self.0.remove(Self::place(pack));
-        was_there
-    }
-
-    /// The packs from `first` on, in order.
-    pub fn from(&self, first: PackId) -> impl Iterator<Item = PackId> + '_ {
-        let first = Self::place(first).start;
-        let last = self.0.last().map_or(first, |range| range.end.max(first));
-        self.0.overlapping(first..last).flat_map(move |range| {
-            let (start, seq) = range.start.max(first);
-            (seq..range.end.1).map(move |seq| PackId { start, seq: seq as u32 })
-        })
-    }
-
-    /// Takes out the first pack from `first` on, or else the first of all.
-    pub fn take_from(&mut self, first: PackId) -> Option<PackId> {
-        let pack = self.from(first).chain(self.iter()).next()?;
-        self.remove(pack);
-        Some(pack)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = PackId> + '_ {
-        self.from(PackId::default())
-    }
-
-    pub fn runs(&self) -> impl Iterator<Item = (StartId, Range<u32>)> {
-        self.0.iter().map(|run| (run.start.0, run.start.1 as u32..run.end.1 as u32))
-    }
-
-    /// The runs from the one that reaches `first` on, and then those before it.
-    pub fn runs_around(&self, first: PackId) -> impl Iterator<Item = (StartId, Range<u32>)> {
-        let is_before = move |(start, seqs): &(StartId, Range<u32>)| {
-            (*start, seqs.end) <= (first.start, first.seq)
-        };
-        self.runs().skip_while(is_before).chain(self.runs().take_while(is_before))
-    }
-
-    pub fn without(&self, other: &Self) -> Self {
-        Self(self.0.iter().flat_map(|run| other.0.gaps(run)).collect())
-    }
-
-    pub fn within(&self, other: &Self) -> Self {
-        self.without(&self.without(other))
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|range| (range.end.1 - range.start.1) as usize).sum()
-    }
-}
-
-impl Extend<PackId> for PackSet {
-    fn extend<I: IntoIterator<Item = PackId>>(&mut self, packs: I) {
-        packs.into_iter().for_each(|pack| self.0.insert(Self::place(pack)));
     }
 }
 
