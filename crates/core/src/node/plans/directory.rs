@@ -13,6 +13,7 @@ use super::filed::{Entry, Filed};
 use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::ledger::runs::digest_of;
+use crate::node::collapse::OLD;
 use crate::plan::{Outline, Plan, Prefixes};
 use crate::time::Millis;
 use crate::vault::PackSet;
@@ -21,7 +22,7 @@ use crate::vault::PackSet;
 const FEW_PLANS: usize = 4;
 /// With so many open, a lane for each would slow down every choice of a task.
 const MANY_PLANS: usize = 64;
-const DOZING_A_TURN: u64 = 8;
+const OLD_A_TURN: u64 = 4;
 
 /// In the order of their ids.
 pub type Candidates = SmallVec<[PlanId; FEW_PLANS]>;
@@ -165,15 +166,19 @@ impl Directory {
     }
 
     /// The open plans that a round of chores looks at, at this mission time. Those whose inputs never
-    /// come pile up, so the ones that doze take turns. An input that arrives wakes its plan.
+    /// come or whose work is put off pile up, so the ones that are long overdue take turns.
     pub fn open_in_turn(&self, now: Millis) -> impl Iterator<Item = (PlanId, &Known)> {
-        let dozing = self.open().filter(|(_, known)| known.plan.awake().is_none()).count() as u64;
-        let turns = dozing.div_ceil(DOZING_A_TURN).max(1);
+        let is_old = move |known: &Known| {
+            known.header.submitted.saturating_add(OLD) < now
+                && known.live_blocks(now).next().is_none()
+        };
+        let old = self.open().filter(|(_, known)| is_old(known)).count() as u64;
+        let turns = old.div_ceil(OLD_A_TURN).max(1);
         // Drawn afresh each time, since the nights or the chores could keep step with a rota.
         let draw = digest_of(&now) | 1;
         self.open().filter(move |(id, known)| {
             let lot = u64::from_le_bytes(id.0).wrapping_mul(draw) >> 32;
-            lot.is_multiple_of(turns) || known.plan.awake().is_some()
+            lot.is_multiple_of(turns) || !is_old(known)
         })
     }
 

@@ -49,7 +49,7 @@ const ITEM_STOWED: usize = 50;
 const ITEM_STOWED_SLOWLY: usize = 500;
 /// Tasks whose inputs never come hold more and more packs. While there is room, a node rests this long
 /// for each, beyond the first few, before it judges them again.
-const REST_A_HELD_PACK: Millis = 30 * SECOND;
+const REST_A_HELD_PACK: Millis = 120 * SECOND;
 const FEW_HELD: usize = 64;
 const LONGEST_REST: Millis = 6 * HOUR;
 
