@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use corvid_core::fleet::{Fleet, Role};
 use corvid_core::ids::{Hash, NameKey, NodeId, PackId, PlanId, TaskId};
@@ -37,7 +37,8 @@ pub struct Auditor {
     pub(crate) end: Millis,
     pub(crate) slack: Millis,
     data_scale: u64,
-    pub(crate) ceiling: Ceiling,
+    /// It moves with each plan that changes its home, and takes seconds to work out for a year.
+    pub(crate) ceiling: LazyLock<Ceiling, Box<dyn FnOnce() -> Ceiling + Send>>,
     pub(crate) tasks: Tasks,
     pub(crate) homes: Homes,
     pub(crate) failures: Failures,
@@ -77,7 +78,10 @@ impl Auditor {
             end: scenario.duration,
             slack,
             data_scale: 1,
-            ceiling: Ceiling::of(scenario),
+            ceiling: {
+                let first = Ceiling::of(scenario);
+                LazyLock::new(Box::new(|| first))
+            },
             homes: Homes::of(scenario),
             failures: Failures::default(),
             copies: Copies::default(),

@@ -4,6 +4,8 @@
 //! first other home that is not, and what only the destroyed node had announced no longer counts.
 //! But the report keeps the figures of a plan that had finished there: each task was final, or past due.
 
+use std::sync::{Arc, LazyLock};
+
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
@@ -22,7 +24,7 @@ pub struct Homes {
     /// For each plan, the destroyed home at which it had finished.
     pub finished_at: Vec<Option<NodeId>>,
     /// Kept if it destroys a first home, since the ceiling then moves with the plan.
-    scenario: Option<Scenario>,
+    scenario: Option<Arc<Scenario>>,
 }
 
 #[derive(Debug)]
@@ -42,7 +44,10 @@ impl Homes {
             spares: scenario.submissions.iter().map(|_| Vec::new()).collect(),
             destroyed: Vec::new(),
             finished_at: vec![None; scenario.submissions.len()],
-            scenario: destroyed.map(|fault| fault.node).any(submits).then(|| scenario.clone()),
+            scenario: destroyed
+                .map(|fault| fault.node)
+                .any(submits)
+                .then(|| Arc::new(scenario.clone())),
         };
         for request in &scenario.requests {
             if let Ask::Submit(plan) = request.ask
@@ -180,10 +185,10 @@ impl Auditor {
         }
         let Some(next) = next else { return };
         submitted.home = next.node;
-        if let Some(scenario) = scenario {
+        if let Some(scenario) = scenario.clone() {
             let plans = self.tasks.plans.iter().zip(finished_at).take(scenario.submissions.len());
             let homes = plans.map(|(plan, finished_at)| finished_at.unwrap_or(plan.home)).collect();
-            self.ceiling = Ceiling::at(scenario, homes, false);
+            self.ceiling = LazyLock::new(Box::new(move || Ceiling::at(&scenario, homes, false)));
         }
     }
 }

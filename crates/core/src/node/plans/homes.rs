@@ -16,8 +16,7 @@ use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::context::{Context, Suspects};
 use crate::node::signals::Signal;
-use crate::node::storage::Nodes;
-use crate::pack::Manifest;
+use crate::node::storage::{Nodes, Stored};
 use crate::plan::Block;
 use crate::record::{Record, RecordKey};
 use crate::time::{MINUTE, Millis, SOL};
@@ -46,6 +45,7 @@ pub struct Homes {
     /// The plans of which this node has lately become a home, each with since when it announces them.
     new: BTreeMap<PlanId, Millis>,
     next_review: Millis,
+    next_filed_review: Millis,
 }
 
 impl Plans {
@@ -75,7 +75,13 @@ impl PlansMut<'_> {
         for (plan, _) in Vec::from_iter(self.plans.homes.new.extract_if(.., is_over)) {
             self.cx.write(Write::Delete(RecordKey::NewHome(plan)));
         }
-        let mut plans = self.filed_plans_without_homes();
+        let mut plans = Vec::new();
+        // Each is read from disk, and a lost home leaves a few for good.
+        if suspects_changed || self.cx.now >= self.plans.homes.next_filed_review {
+            let filed_after = self.cx.limits.filed_after;
+            self.plans.homes.next_filed_review = self.cx.now + filed_after / TURNS_A_SILENCE;
+            plans = self.filed_plans_without_homes();
+        }
         plans.extend(self.plans.in_memory().map(|(&plan, _)| plan));
         for plan in plans {
             self.plans.homes.known_since.entry(plan).or_insert(self.cx.now);
@@ -176,15 +182,15 @@ impl PlansMut<'_> {
         let known_for = self.cx.now - self.plans.homes.known_since[&plan];
         let is_doubted = is_first && known_for.saturating_sub(unheard.unwrap_or(0)) < RECENT;
         let recent = if is_doubted { RECENT + CLOCK_DOUBT } else { RECENT };
-        let is_stranded = |manifest: &Manifest| {
+        let is_stranded = |Stored { manifest, plans, .. }: &Stored| {
             let awaited = |cell: &PackCell| homes.iter().all(|&home| cell.awaited_by(home));
-            manifest.tasks().any(|task| task.plan == plan)
+            plans.contains(&plan)
                 && self.cx.ledger.pack(manifest.id).is_some_and(|cell| awaited(cell))
         };
         last_heard < known.header.submitted.saturating_add(recent)
             || known.live_blocks(last_heard).next().is_some()
             || self.has_repeats_to_come(plan)
-            || self.storage.shelf().packs().any(|stored| is_stranded(&stored.manifest))
+            || self.storage.shelf().packs().any(is_stranded)
     }
 
     /// A planner's order to lead the plan from here.
