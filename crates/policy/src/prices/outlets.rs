@@ -8,7 +8,7 @@ use corvid_core::policy::{Figure, Load, View};
 use corvid_core::time::{MINUTE, Millis};
 use rustc_hash::FxHashMap;
 
-use super::supply::Outlet;
+use super::supply::{Outlet, awake};
 use crate::lanes::rate;
 
 /// Neighbourhoods are worked out again after this long, and sooner in a start's first hours.
@@ -40,10 +40,12 @@ impl Outlets {
         }
         let lent = self.lent.entry(node).or_insert_with(|| lent_to(view, node));
         let others = lent.iter().filter(|&&(other, ..)| other != without);
+        let sleep = |&node: &NodeId| view.fleet.power.of(node).longest_sleep();
+        let sleeper = others.clone().map(|it| it.0).filter(|it| sleep(it) > 0).max_by_key(sleep);
         let (rate, waits) = others
             .fold((0.0, 0.0), |(sum, waits), &(_, rate, wait)| (sum + rate, waits + rate * wait));
         let turnaround = if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 };
-        Outlet { rate, turnaround, slack: self.slack() }
+        Outlet { rate, turnaround, slack: self.slack(), sleeper }
     }
 
     pub fn slack(&self) -> f64 {
@@ -68,7 +70,8 @@ impl Outlets {
         let timely = || load.lanes.iter().filter(|lane| view.now < lane.id.urgency.due);
         let left = timely().map(|lane| lane.id.urgency.due - view.now).max().unwrap_or(1);
         let work: Millis = timely().map(|lane| lane.ready + lane.waiting).sum();
-        let busy = work as f64 / (rate(view, peer, load) * left as f64).max(1.0);
+        let time = awake(view, peer, 0.0..left as f64) * left as f64;
+        let busy = work as f64 / (rate(view, peer, load) * time).max(1.0);
         self.seen = OBSERVATIONS.min(self.seen + 1.0);
         // What the peer says of the nodes around it counts as much, so that scarcity is known from afar.
         let free = (1.0 - busy).max(-1.0);
