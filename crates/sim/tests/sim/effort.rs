@@ -112,3 +112,32 @@ fn chores_cost_no_more_for_four_times_the_unaccepted_results() -> Outcome {
     assert!(few > 500 && many < few * 3 / 2, "{many} runs against {few}");
     Ok(())
 }
+
+#[test]
+fn results_that_wait_on_landers_for_a_pass_do_not_spread_to_rovers() -> Outcome {
+    let plan = "[[tasks]]\nname = 'out/{1..20}'\nkind = 'work'\ninputs = ['raw/go']\n\
+                runtime = '1s'\noutput_size = '6 MB'\ndeadline = '60h'\nnear = 'lander-1'";
+    let mut world = Script::new()
+        .nodes("rover", 1, "storage = '500 GB'\nslots = 0")
+        .landers(2)
+        .nodes("archive", 1, "storage = '8 TB'\nslots = 0")
+        .submit("archive-1", plan)
+        .start_exactly(Options::default());
+    let [rover, lander, other, home] = world.ids(["rover-1", "lander-1", "lander-2", "archive-1"]);
+    world.connect(lander, other, AMPLE);
+    for hour in 0..=48 {
+        world.run_until(hour * HOUR)?;
+        if hour % 12 == 0 {
+            meet(&mut world, lander, home)?;
+        }
+        if hour == 36 {
+            world.put_now(lander, "raw/go", 10)?;
+        }
+        world.run_for(20 * MINUTE)?;
+        meet(&mut world, rover, lander)?;
+        assert_eq!(results_on(&world, rover), 0, "in hour {hour}");
+    }
+    assert_eq!(results_on(&world, home), 20);
+    audited(world);
+    Ok(())
+}
