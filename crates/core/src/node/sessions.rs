@@ -93,7 +93,9 @@ impl Node {
             Message::Inquiry(pack) => self.storage_mut().answer_inquiry(from, pack),
             Message::Standing { pack, cell } => self.storage_mut().inquiry_answered(pack, cell),
             Message::Receipt { pack, outcome } => {
-                if self.transport_mut().receipted(from, pack, outcome) {
+                let earmarks = self.work.earmarks().get(&from);
+                let is_input = earmarks.is_some_and(|it| it.waiting_for(pack).is_some());
+                if self.transport_mut().receipted(from, pack, outcome) && is_input {
                     self.hand_over(from);
                 }
             }

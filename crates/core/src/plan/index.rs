@@ -13,15 +13,19 @@ pub(super) struct Index<T> {
     entries: FxHashMap<u64, SmallVec<[T; 1]>>,
     /// The distinct lengths of head and tail among templates with holes. Plans have a handful.
     shapes: Vec<(usize, usize)>,
+    /// How all the templates begin, which rules out most names of other plans.
+    stem: Box<[u8]>,
 }
 
 impl<T: Copy> Index<T> {
     pub fn new<'t>(templates: impl Iterator<Item = (&'t Template, T)>) -> Self {
         let mut entries: FxHashMap<u64, SmallVec<[T; 1]>> = FxHashMap::default();
         entries.reserve(templates.size_hint().0);
-        let mut shapes = Vec::new();
+        let (mut shapes, mut stem) = (Vec::new(), None::<&[u8]>);
         for (template, value) in templates {
             let (head, tail) = (template.head.as_bytes(), template.tail().as_bytes());
+            let shared = head.iter().zip(stem.unwrap_or(head)).take_while(|(a, b)| a == b).count();
+            stem = Some(&head[..shared]);
             let key = if template.holes.is_empty() {
                 xxh3_64(head)
             } else {
@@ -33,16 +37,18 @@ impl<T: Copy> Index<T> {
         shapes.sort_unstable();
         shapes.dedup();
         shapes.shrink_to_fit();
-        Self { entries, shapes }
+        Self { entries, shapes, stem: stem.unwrap_or_default().into() }
     }
 
     /// Every template that matches the name is among these, once.
     pub fn candidates(&self, name: &str) -> impl Iterator<Item = T> {
         let name = name.as_bytes();
-        let fitting = self.shapes.iter().filter(|(head, tail)| head + tail <= name.len());
+        let may_match = name.starts_with(&self.stem);
+        let shapes = if may_match { &self.shapes[..] } else { &[] };
+        let fitting = shapes.iter().filter(|(head, tail)| head + tail <= name.len());
         fitting
             .map(|&(head, tail)| key_of_ends(&name[..head], &name[name.len() - tail..]))
-            .chain([xxh3_64(name)])
+            .chain(may_match.then(|| xxh3_64(name)))
             .filter_map(|key| self.entries.get(&key))
             .flatten()
             .copied()

@@ -30,7 +30,9 @@ pub struct Missing {
 impl Missing {
     /// Forgets the tasks that are no longer short, and gives those that are new.
     pub fn unnoted(&mut self, short: &BTreeSet<TaskId>, most: usize) -> Vec<TaskId> {
-        self.noted.retain(|task| short.contains(task));
+        for task in Vec::from_iter(self.noted.difference(short).copied()) {
+            self.noted.remove(&task);
+        }
         if short.is_empty() {
             *self = Self::default();
         }
