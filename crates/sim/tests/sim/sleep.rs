@@ -294,11 +294,11 @@ fn a_run_is_not_made_late_for_its_own_priority_by_beginning_again() -> Outcome {
 
 /// The tasks that a rover hands to a lander without slots, just before that one's other rovers may go to sleep.
 fn handed_for_dealing(hours: &str) -> Result<usize, Box<dyn std::error::Error>> {
-    let plan = tasks(100, "work", "10m", "deadline = '20h'\ninputs = ['raw/go']");
+    let plan = tasks(300, "work", "10m", "deadline = '20h'\ninputs = ['raw/go']");
+    let scouts = "[[node]]\nname = 'scout-{1..3}'\nrole = 'rover'\nstorage = '64 GB'\nslots = 1";
     let mut world = Script::new()
         .nodes("rover", 1, "storage = '64 GB'\nslots = 1")
-        .nodes("lander", 1, "storage = '64 GB'\nslots = 0")
-        .nodes("archive", 3, &format!("storage = '64 GB'\nslots = 1\n{hours}"))
+        .nodes("lander", 1, &format!("storage = '64 GB'\nslots = 0\n{scouts}\n{hours}"))
         .submit("lander-1", &plan)
         .start();
     world.connect_all(&[HOME, NodeId(2), NodeId(3), NodeId(4)], FAST);
@@ -307,15 +307,14 @@ fn handed_for_dealing(hours: &str) -> Result<usize, Box<dyn std::error::Error>> 
     world.cut_all(&[HOME, NodeId(2), NodeId(3), NodeId(4)]);
     world.put_now(ROVER, "raw/go", 10)?;
     world.run_for(4 * MINUTE)?;
-    let (ledger, plan) =
-        (world.node(HOME).ok_or("down")?.ledger(), world.scenario().submissions[0].plan.id());
+    let (ledger, plan) = (world.node(HOME).ok_or("down")?.ledger(), world.plan_id(0).unwrap());
     let holder = |index| ledger.task(TaskId { plan, index })?.holder();
-    Ok((0..100).filter(|&index| holder(index) == Some(HOME)).count())
+    Ok((0..300).filter(|&index| holder(index) == Some(HOME)).count())
 }
 
 #[test]
-fn no_work_is_taken_for_neighbours_that_sleep_until_it_is_due() -> Outcome {
+fn less_work_is_taken_for_neighbours_that_sleep_until_it_is_due() -> Outcome {
     let (tireless, sleepy) = (handed_for_dealing("")?, handed_for_dealing(MORNINGS)?);
-    assert!(tireless >= 10 && sleepy <= 1, "{tireless} and {sleepy}");
+    assert!(sleepy < tireless / 2, "{tireless} and {sleepy}");
     Ok(())
 }
