@@ -13,6 +13,7 @@
 pub mod gate;
 mod limits;
 pub mod mail;
+pub mod screen;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -97,6 +98,8 @@ pub enum Event {
         outputs: Vec<Yield>,
         unsure: bool,
     },
+    /// The priority that a finding gives the task, unless it could not be read or understood.
+    Rated(TaskId, Option<u8>),
     /// The job was stopped, or never began because it lacked a slot, its program or a sound input.
     Aborted(JobId),
     /// The job ended with no verdict, because it could not be carried out or its output be stored.
@@ -328,6 +331,8 @@ pub enum Effect {
     /// Starts a task. It need not wait for the disk, only for its inputs to be readable. Exactly
     /// one of `Finished`, `Failed`, `Yielded`, `Aborted` and `Lost` follows.
     Run(Job),
+    /// Reads a finding. It need not wait for the disk, and exactly one `Rated` follows.
+    Rate(Box<screen::Question>),
     Stop(JobId),
     /// Makes a job stand still. It keeps its memory, its cores are free, and its time limit waits.
     Suspend(JobId),
@@ -374,6 +379,7 @@ pub struct Job {
     pub ahead: bool,
     /// It must not start until its step's writes are durable.
     pub after_sync: bool,
+    pub screen: Option<Box<screen::Screen>>,
 }
 
 #[derive(Clone, Debug)]

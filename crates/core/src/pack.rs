@@ -17,6 +17,10 @@ pub const LISTED_BYTES: usize = 128_000;
 /// An item's size, run and the like, as they are sent.
 const ENTRY_BYTES: usize = 8;
 
+/// The output of a task whose gate is closed, or whose inputs are empty. Being bytes like any other,
+/// it is saved, compared and voted on.
+pub const EMPTY_RESULT: &[u8] = b"\0corvid: empty result\0";
+
 /// Results of one class are packed together, and a link that cannot carry all takes the lowest first.
 pub fn size_class(bytes: u64) -> u32 {
     bytes.max(1).ilog(4)
@@ -33,6 +37,14 @@ pub struct Blob {
 }
 
 impl Blob {
+    pub fn empty_result() -> Self {
+        Self { hash: Hash::of(EMPTY_RESULT), size: EMPTY_RESULT.len() as u64, tree: false }
+    }
+
+    pub fn is_empty_result(self) -> bool {
+        self.size == EMPTY_RESULT.len() as u64 && self == Self::empty_result()
+    }
+
     /// A folder and a file that holds its archive have one hash, and are not the same.
     pub fn has_content_of(self, other: Self) -> bool {
         (self.hash, self.tree) == (other.hash, other.tree)

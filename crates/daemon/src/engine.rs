@@ -214,6 +214,7 @@ impl Engine {
                 self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
             Effect::Mail(effect) => return self.office.carry_out(effect),
+            Effect::Rate(question) => self.jobs.rate(*question),
             Effect::Stop(job) => self.jobs.stop(job),
             Effect::Suspend(job) => self.jobs.suspend(job),
             Effect::Resume(job) => self.jobs.resume(job),

@@ -1,6 +1,7 @@
 //! Running the node's jobs: inputs from the store to the runner, and outputs back.
 
 mod outputs;
+mod screening;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -9,12 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use corvid_core::ids::JobId;
+use corvid_core::io::screen::Question;
 use corvid_core::io::{Event, Job, Yield};
+use corvid_core::pack::EMPTY_RESULT;
 use corvid_runner::{Content, Input, Outcome, Output, Runner};
 use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use self::screening::Verdict;
 use crate::checkpoints;
 use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
 
@@ -111,8 +115,7 @@ impl Jobs {
         let mut reins = Reins { stopped, suspended: suspended.subscribe(), taken: taken.clone() };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
         // Opened before the node's next step, so that no eviction can take an input away.
-        let readers: Result<Vec<_>, _> =
-            job.inputs.iter().map(|(_, extent)| self.handle.store().read(*extent)).collect();
+        let readers = open_inputs(self.handle.store(), &job);
         let (handle, runner) = (self.handle.clone(), self.runner.clone());
         let slots = self.slots.clone();
         let task = async move {
@@ -124,7 +127,8 @@ impl Jobs {
                     () = tokio::time::sleep(SLOT_PATIENCE) => return handle.tell(Event::Aborted(job.id)),
                 }
             }
-            let ended = async { run(&handle, &runner, &job, readers?, reins).await }.await;
+            let ended =
+                async { screen_and_run(&handle, &runner, &job, readers?, reins).await }.await;
             let counters = handle.counters();
             match &ended {
                 Ok(Event::Finished { .. }) => counters.jobs_finished.add(1),
@@ -145,6 +149,16 @@ impl Jobs {
         };
         let runtime = self.runtime.clone();
         Box::new(move || drop(runtime.spawn(task)))
+    }
+
+    pub fn rate(&self, question: Question) {
+        let handle = self.handle.clone();
+        self.runtime.spawn(async move {
+            let (task, size, store) =
+                (question.task, question.finding.extent.blob.size, handle.store().clone());
+            let priority = on_disk(size, move || screening::rate(&store, &question)).await;
+            handle.tell(Event::Rated(task, priority));
+        });
     }
 
     pub fn are_over(&self) -> bool {
@@ -180,6 +194,51 @@ fn tell_whether_sure(runner: &Runner) {
         ),
         Err(error) => tracing::warn!(%error, "cannot tell whether runs here will be sure"),
     }
+}
+
+async fn screen_and_run(
+    handle: &Handle,
+    runner: &Runner,
+    job: &Job,
+    mut readers: Vec<Reader>,
+    reins: Reins,
+) -> Result<Event, JobError> {
+    let Some(screen) = &job.screen else { return run(handle, runner, job, readers, reins).await };
+    let (store, whole) = (handle.store().clone(), job.clone());
+    match on_disk(screening::bytes_to_read(job, screen), move || screening::screen(&store, whole))
+        .await?
+    {
+        Verdict::Empty => end_with(handle, job, Ok(EMPTY_RESULT)).await,
+        Verdict::Failed(log) => end_with(handle, job, Err(&log)).await,
+        Verdict::Run(job) => {
+            if job.inputs.len() < readers.len() {
+                readers = open_inputs(handle.store(), &job)?;
+            }
+            run(handle, runner, &job, readers, reins).await
+        }
+    }
+}
+
+fn open_inputs(store: &Store, job: &Job) -> corvid_store::Result<Vec<Reader>> {
+    job.inputs.iter().map(|(_, extent)| store.read(*extent)).collect()
+}
+
+/// Gives every output of the job the same bytes, or the same log.
+async fn end_with(handle: &Handle, job: &Job, end: Result<&[u8], &str>) -> Result<Event, JobError> {
+    let store = handle.store();
+    if let Err(log) = end {
+        tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");
+    }
+    if !job.outputs.is_empty() {
+        return yielded(handle, job, outputs::all_alike(store, end, &job.outputs)?, false).await;
+    }
+    let bytes = store.stage(end.unwrap_or_else(str::as_bytes), false)?;
+    handle.output_synced(job, [bytes.written()]).await?;
+    let (blob, held) = (bytes.blob, store.hold(bytes));
+    Ok(match end {
+        Ok(_) => Event::Finished { job: job.id, blob, output: held, unsure: false },
+        Err(_) => Event::Failed { job: job.id, blob, log: held },
+    })
 }
 
 async fn run(
@@ -238,16 +297,7 @@ async fn run(
             let blob = bytes.blob;
             Ok(Event::Finished { job: job.id, blob, output: store.hold(bytes), unsure })
         }
-        Outcome::Failed(log) => {
-            tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");
-            if !job.outputs.is_empty() {
-                return yielded(handle, job, outputs::fail(store, &log, &job.outputs)?, false)
-                    .await;
-            }
-            let bytes = store.stage(log.as_bytes(), false)?;
-            handle.output_synced(job, [bytes.written()]).await?;
-            Ok(Event::Failed { job: job.id, blob: bytes.blob, log: store.hold(bytes) })
-        }
+        Outcome::Failed(log) => end_with(handle, job, Err(&log)).await,
         Outcome::Stopped => Ok(Event::Aborted(job.id)),
         Outcome::Aborted(error) => Err(error.into()),
     }

@@ -110,6 +110,7 @@ impl Node {
             Event::Yielded { job, outputs, unsure } => {
                 self.work_mut().job_yielded(job, outputs, unsure)
             }
+            Event::Rated(task, priority) => self.work_mut().rated(task, priority),
             Event::Aborted(job) => self.work_mut().job_aborted(job),
             Event::Lost(job) => self.work_mut().job_lost(job, None),
             Event::NoRoom(job, bytes) => {

@@ -111,7 +111,11 @@ impl Plan {
                 lacking += usize::from(supply == Supply::Lacking);
                 inputs.push((supply == Supply::Here).then_some(name));
             }
-            let (here, is_asked) = (inputs.iter().flatten().count(), gathers.contains(&task));
+            let (shown, findings) = inputs.split_at(self.block(task).shown_inputs() as usize);
+            if findings.contains(&None) {
+                continue;
+            }
+            let (here, is_asked) = (shown.iter().flatten().count(), gathers.contains(&task));
             let least = match self.block(task).editions() {
                 Some(editions) => editions.least_percent.into(),
                 None if is_asked => 0,

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Edition, Editions, MAX_PLAN_BYTES, Output, PlanError, Repeat, Revision};
+use super::{Edition, Editions, Gate, MAX_PLAN_BYTES, Output, PlanError, Rating, Repeat, Revision};
 use crate::ids::NodeId;
 use crate::packed;
 use crate::time::Millis;
@@ -47,6 +47,10 @@ pub enum BlockKey {
     Files(Vec<[u32; 2]>),
     Output(Output),
     Editions(Editions),
+    When(Gate),
+    PriorityFrom(Rating),
+    /// A missing file of a folder counts as an empty input.
+    Optional,
 }
 
 /// Being sorted, these are encoded alike in whatever order they were given.

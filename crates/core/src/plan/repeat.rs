@@ -77,7 +77,8 @@ impl Repeat {
         own.for_each(|it| it.1 = value.clone());
     }
 
-    pub(super) fn value(&self) -> (String, Values) {
+    /// Its variable, as a block would list it.
+    pub fn value(&self) -> (String, Values) {
         (self.variable.clone(), Values::range(self.number.into(), self.number.into()))
     }
 }

@@ -17,7 +17,7 @@ pub type Cut = Result<StagedBytes, StagedBytes>;
 pub fn stage(store: &Store, folder: Output, outputs: &[JobOutput]) -> Result<Vec<Cut>, JobError> {
     if !folder.blob.tree {
         let log = "the task has several outputs, so its program must make {output} a folder";
-        return fail(store, log, outputs);
+        return all_alike(store, Err(log), outputs);
     }
     let path = match folder.content {
         Content::Bytes(bytes) => return cut(store, Cursor::new(bytes), outputs),
@@ -31,8 +31,17 @@ pub fn stage(store: &Store, folder: Output, outputs: &[JobOutput]) -> Result<Vec
     Ok(all)
 }
 
-pub fn fail(store: &Store, log: &str, outputs: &[JobOutput]) -> Result<Vec<Cut>, JobError> {
-    outputs.iter().map(|_| Ok(Err(store.stage(log.as_bytes(), false)?))).collect()
+/// The same bytes or the same log for each.
+pub fn all_alike(
+    store: &Store,
+    end: Result<&[u8], &str>,
+    outputs: &[JobOutput],
+) -> Result<Vec<Cut>, JobError> {
+    let cut = |_| match end {
+        Ok(bytes) => Ok(Ok(store.stage(bytes, false)?)),
+        Err(log) => Ok(Err(store.stage(log.as_bytes(), false)?)),
+    };
+    outputs.iter().map(cut).collect()
 }
 
 fn cut(

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod editions;
+mod gates;
 mod outputs;
 mod pieces;
 mod repeat;
@@ -14,13 +15,15 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::plan::{
-    BlockDef, BlockKey, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys, Repeat,
+    BlockDef, BlockKey, Draft, Each, INTO_FOLDER, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys,
+    Repeat,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use self::editions::EditionKeys;
+use self::gates::{GateKeys, Priority};
 use self::outputs::{OutputKeys, Results};
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
 use self::repeat::RepeatKeys;
@@ -65,7 +68,10 @@ struct TaskBlock {
     output_size: Option<String>,
     outputs: Option<Entries<OutputKeys>>,
     deadline: Option<String>,
-    priority: Option<Word>,
+    priority: Option<Priority>,
+    when: Option<Box<GateKeys>>,
+    #[serde(default)]
+    optional: bool,
     near: Option<String>,
     #[serde(default)]
     deliver: Vec<String>,
@@ -311,22 +317,51 @@ fn parse_priority(text: &str) -> Result<u8, String> {
 }
 
 impl TaskBlock {
+    /// Gives the keys by which its tasks react, and adds the inputs of their findings.
+    fn reactions(&mut self, repeat: Option<&Repeat>, start: Start) -> Result<Vec<BlockKey>, Flaw> {
+        let editions =
+            self.editions.take().map(|keys| keys.read(self.gather, start)).transpose()?;
+        let mut keys = Vec::from_iter(editions.map(BlockKey::Editions));
+        let each =
+            || Variables([&self.each.0, repeat.map(Repeat::value).as_slice()].concat()).compile();
+        if let Some(when) = &self.when {
+            let gate = when.read(Filler::first(&each()?)).map_err(|flaw| flaw.within("when"))?;
+            keys.push(BlockKey::When(gate));
+            self.inputs.push(when.input.clone());
+        }
+        if let Some(Priority::From(from)) = &self.priority {
+            let rating =
+                from.read(Filler::first(&each()?)).map_err(|flaw| flaw.within("priority"))?;
+            self.inputs.push(from.input.clone());
+            self.priority = Some(Priority::Fixed(rating.least.to_string()));
+            keys.push(BlockKey::PriorityFrom(rating));
+        }
+        if self.optional && !self.inputs.iter().any(|input| input.contains(INTO_FOLDER)) {
+            let cause = "it is for inputs such as NAME//PATH, whose file may be missing; to do without \
+                         whole datasets, use `gather` or `editions`";
+            return Err(Flaw::at("optional", cause));
+        }
+        keys.extend(self.optional.then_some(BlockKey::Optional));
+        Ok(keys)
+    }
+
     /// Adds one block, or several if a variable changes what the tasks of a block must share.
     fn define(
-        self,
+        mut self,
         fleet: &Fleet,
         repeat: Option<&Repeat>,
         start: Start,
         draft: &mut Draft,
     ) -> Result<(), Flaw> {
-        let priority = self.priority.map(|Word(text)| text);
+        let reactions = self.reactions(repeat, start)?;
+        let priority =
+            if let Some(Priority::Fixed(text)) = self.priority { Some(text) } else { None };
         let results = Results {
             size: self.output_size,
             deadline: self.deadline,
             priority,
             outputs: self.outputs,
         };
-        let editions = self.editions.map(|keys| keys.read(self.gather, start)).transpose()?;
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
         let parts = if self.each.0.is_empty() {
@@ -357,7 +392,7 @@ impl TaskBlock {
                 each: part.0,
                 ..common
             };
-            block.keys.extend(editions.clone().map(BlockKey::Editions));
+            block.keys.extend(reactions.iter().cloned());
             let block =
                 block.with_files_apart(repeat).map_err(|error| Flaw::at("inputs", error))?;
             results.define(block, filler, start, fleet, |block| draft.push(block))?;

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use corvid_core::fleet::Fleet;
-use corvid_core::plan::{BlockDef, BlockKey, DEFAULT_PRIORITY, MAX_OUTPUTS, Output, check_name};
+use corvid_core::plan::{
+    BlockDef, BlockKey, DEFAULT_PRIORITY, MAX_OUTPUTS, Output, Rating, check_name,
+};
 use serde::Deserialize;
 
 use super::parse_priority;
@@ -148,10 +150,19 @@ impl OutputKeys {
         };
         let priority =
             self.priority.as_ref().map(|Word(it)| filler.value("priority", it, parse_priority));
+        let priority = priority.transpose()?;
+        // The finding stays an input of every output, so a priority of its own only narrows the range.
+        let narrowed = |key: &BlockKey| match (key.clone(), priority) {
+            (BlockKey::PriorityFrom(rating), Some(own)) => {
+                BlockKey::PriorityFrom(Rating { least: own, most: own, ..rating })
+            }
+            (key, _) => key,
+        };
         Ok(BlockDef {
+            keys: common.keys.iter().map(narrowed).collect(),
             name: format!("{}/{name}", common.name),
             output_bytes: filler.value("size", &self.size, parse_size)?,
-            priority: priority.transpose()?.unwrap_or(common.priority),
+            priority: priority.unwrap_or(common.priority),
             deliver,
             ..common.clone()
         })

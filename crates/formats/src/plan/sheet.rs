@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use corvid_core::fleet::Fleet;
 
-use super::{Blocks, TaskBlock};
+use super::{Blocks, Priority, TaskBlock};
 use crate::block::{Variables, Word};
 use crate::numbers::keep_in_json;
 use crate::source::{Error, Source, json_cause};
@@ -65,7 +65,9 @@ fn task(row: &Row) -> Result<TaskBlock, String> {
         outputs: None,
         editions: None,
         deadline: Some(row.text("deadline")?.into()),
-        priority: row.get("priority").map(|text| Word(text.into())),
+        priority: row.get("priority").map(|text| Priority::Fixed(text.into())),
+        when: None,
+        optional: false,
         near: row.get("near").map(Into::into),
         deliver: list(row, "deliver", between_names)?,
         verify: flag(row, "verify")?,

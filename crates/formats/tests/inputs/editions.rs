@@ -5,7 +5,7 @@ use corvid_core::time::{HOUR, MINUTE};
 
 use super::{read, refused};
 
-fn map(head: &str, rest: &str) -> Result<Plan, String> {
+pub fn map(head: &str, rest: &str) -> Result<Plan, String> {
     let block = "name = 'map'\nkind = 'k'\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '9h'";
     read("p.toml", &format!("name = 'p'\n{head}\n[[tasks]]\n{block}\n{rest}"))
 }

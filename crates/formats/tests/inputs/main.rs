@@ -1,6 +1,7 @@
 //! Lists in names, and inputs that can never exist.
 
 mod editions;
+mod gates;
 mod outputs;
 
 use corvid_core::plan::Plan;

@@ -29,5 +29,6 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         share: Default::default(),
         ahead: false,
         after_sync: false,
+        screen: None,
     }
 }

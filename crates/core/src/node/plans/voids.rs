@@ -89,7 +89,8 @@ impl PlansMut<'_> {
             // Its inputs are counted when it is taken back.
             let is_filed = self.plans.filed.is_stalled(plan);
             let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
-            if !known.plan.block(tasks.start).gather {
+            let block = known.plan.block(tasks.start);
+            if !block.gather || position >= block.shown_inputs() {
                 self.cx.ledger.apply(plan, tasks, skip);
             } else if !is_filed {
                 known.do_without(tasks.clone(), position, counted);

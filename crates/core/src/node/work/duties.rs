@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 pub use self::arrears::Arrears;
 pub use self::riders::RideEnds;
 use super::agenda::{Duty, State};
+use super::findings::awaits_rating;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::node::access::WorkMut;
@@ -47,6 +48,7 @@ impl WorkMut<'_> {
         }
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
+        let mut unrated = Vec::new();
         let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
         let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
@@ -96,6 +98,10 @@ impl WorkMut<'_> {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
                         _ if self.work.slots.runs(task) => Some(State::Running),
+                        Inputs::All if held && awaits_rating(block, cell) => {
+                            unrated.push(task);
+                            Some(State::Waiting)
+                        }
                         Inputs::All
                             if held
                                 && self.work.offers.has(task)
@@ -135,6 +141,7 @@ impl WorkMut<'_> {
             }
         }
         self.work.agenda.arrears = arrears;
+        self.work.ratings.wanted.extend(unrated);
         let has_chains = known.has_chains;
         if updates.iter().any(|(_, duty)| duty.is_some_and(|duty| duty.state == State::Short)) {
             self.cx.signal(Signal::DatasetLacking);

@@ -17,6 +17,7 @@ use self::outputs::Made;
 pub use self::power::Curfew;
 use self::power::Meter;
 use self::starting::Waiting;
+use super::findings::screened;
 use super::lost_runs::must_run_alone;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
@@ -161,6 +162,7 @@ impl WorkMut<'_> {
         self.read_meter();
         self.shed_jobs();
         self.work_off_arrears();
+        self.ask_for_ratings();
         self.review_chains();
     }
 
@@ -305,8 +307,9 @@ impl WorkMut<'_> {
             share: block.demand(&self.cx.fleet).share_of(self.cx.me),
             ahead,
             after_sync,
+            screen: None,
         };
-        self.cx.effect(Effect::Run(self.for_all_outputs(job)));
+        self.cx.effect(Effect::Run(self.for_all_outputs(screened(job, block))));
         Some(())
     }
 
@@ -387,6 +390,8 @@ impl WorkMut<'_> {
         self.work.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run.of_result(unsure));
         let is_grounded = lineage.provisional.is_empty();
+        // A run that went on from an earlier one, or started no program, says nothing of the task's time.
+        let is_typical = !keeps_checkpoints && !blob.is_empty_result();
         let (name, origin) = if failed {
             let cause = if is_grounded { Cause::Program } else { Cause::ProgramOrInput };
             self.run_failed(task, run, Failure::of(cause), 0);
@@ -406,13 +411,12 @@ impl WorkMut<'_> {
                 self.offer_repeat(task, ran);
             }
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
-            // It may have gone on from an earlier run, so its time says nothing of the task's.
-            let runtime = runtime.filter(|_| !keeps_checkpoints);
+            let runtime = runtime.filter(|_| is_typical);
             (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
         self.storage_mut().append(Item::new(name, blob, origin), label, bytes);
         self.review_duties(task.plan, task.alone());
-        if !failed && !keeps_checkpoints {
+        if !failed && is_typical {
             self.measure_run(task, ran, size);
         }
     }

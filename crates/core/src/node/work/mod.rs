@@ -5,6 +5,7 @@ mod claims;
 mod duties;
 mod execute;
 mod failures;
+mod findings;
 mod invariants;
 mod lost_runs;
 mod repeats;
@@ -33,6 +34,7 @@ pub struct Work {
     failures: Failures,
     roster: Roster,
     offers: Offers,
+    ratings: findings::Ratings,
     earmarks: BTreeMap<NodeId, Earmarks>,
 }
 

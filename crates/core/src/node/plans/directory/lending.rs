@@ -11,7 +11,7 @@ use rangemap::RangeMap;
 
 use super::Candidates;
 use crate::fleet::Role;
-use crate::ids::{NodeId, PlanId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::decrees::Edition;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Orders, TaskCell};
@@ -104,7 +104,7 @@ impl Lending {
         plan: PlanId,
         runs: impl Iterator<Item = (Range<u32>, &'a Shared<TaskCell>)>,
     ) {
-        for (tasks, cell) in runs.filter(|(_, cell)| cell.orders.is_some() && !cell.closed) {
+        for (tasks, cell) in runs {
             let amendment = Amendment::of(cell);
             let differs = |known| {
                 pieces(known, tasks.clone()).any(|it| it.1.unwrap_or_default() != amendment)
@@ -375,6 +375,18 @@ impl PlansMut<'_> {
     }
 
     pub fn note_orders(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.plans.directory.lending.note_orders(plan, self.cx.ledger.tasks(plan, tasks));
+        // A task is rated only once its inputs are made, so that has nothing to lend to.
+        let is_only_rated = |(tasks, cell): &(Range<u32>, &Shared<TaskCell>)| {
+            let Some((0, priority)) = cell.orders.as_ref().and_then(|it| it.priority) else {
+                return false;
+            };
+            let known = self.plans.plan_of(TaskId { plan, index: tasks.start });
+            Amendment::of(cell) == Amendment { priority: Some(priority), ..Amendment::default() }
+                && known.is_some_and(|known| known.plan.block(tasks.start).rating().is_some())
+        };
+        let ordered =
+            self.cx.ledger.tasks(plan, tasks).filter(|it| it.1.orders.is_some() && !it.1.closed);
+        let ordered = Vec::from_iter(ordered.filter(|it| !is_only_rated(it)));
+        self.plans.directory.lending.note_orders(plan, ordered.into_iter());
     }
 }

@@ -1,0 +1,67 @@
+//! What a node makes of findings, before it starts a program.
+
+use super::{block, fleet};
+use crate::support::Basin;
+
+#[test]
+fn closed_gates_and_missing_files_start_no_program_and_gathers_leave_them_out() {
+    let basin = Basin::with(&fleet(2, 2));
+    let each = "each = { i = '1..4' }";
+    let when = "when = { input = 'score/{i}', field = 's', above = 2 }";
+    let all = "out=$1; shift; cat \"$@\" > $out";
+    let blocks = [
+        block("score/{i}", r#"echo {\"s\": {i} } > $1"#, each),
+        // It fails if it is started behind a closed gate, or is shown the finding.
+        block("mesh/{i}", "test {i} -gt 2; test $# = 1; echo {i} > $1", &format!("{each}\n{when}")),
+        block("thumb/{i}", "test {i} -gt 2; cp $2 $1", &format!("{each}\ninputs = ['mesh/{{i}}']")),
+        block("mosaic", all, "gather = true\ninputs = ['thumb/{1..4}']"),
+        block("nothing", "false", "gather = true\ninputs = ['thumb/{1..2}']"),
+        block("rocks", "mkdir $1; echo a > $1/1; echo c > $1/3", ""),
+        block(
+            "rock/{i}",
+            "cp $2 $1",
+            &format!("{each}\noptional = true\ninputs = ['rocks//{{i}}']"),
+        ),
+        block(
+            "pile",
+            all,
+            "gather = true\noptional = true\ninputs = ['rock/{1..4}', 'rocks//{2..3}']",
+        ),
+    ];
+    basin.hand_out("p", &blocks.concat());
+    basin.run("l1", "wait p --timeout 60s").exits(0);
+    assert_eq!(basin.run("l1", "get mosaic").exits(0).out, "3\n4\n");
+    assert_eq!(basin.run("l1", "get pile").exits(0).out, "a\nc\nc\n");
+}
+
+#[test]
+fn a_finding_that_cannot_be_understood_fails_its_task_with_the_reason() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.put("r1", "raw/text", "dust");
+    basin.put("r1", "raw/other", "{}");
+    let blocks = [
+        block("a", "echo > $1", "when = { input = 'raw/text', field = 's', is = true }"),
+        block("b", "echo > $1", "priority = { input = 'raw/other', field = 's' }"),
+    ];
+    basin.hand_out("p", &blocks.concat());
+    basin.run("l1", "wait p --timeout 60s").exits(1);
+    basin.until("l1", "logs a", |ran| ran.mentions("raw/text is not JSON"));
+    basin.until("l1", "logs b", |ran| ran.mentions("raw/other has no field"));
+}
+
+#[test]
+fn a_rover_that_is_cut_off_takes_each_priority_from_its_finding_unless_a_planner_gave_one() {
+    let basin = Basin::with(&fleet(2, 2));
+    let keys = "each = { i = '1..3' }\nnodes = ['r1']\n\
+                priority = { input = 'raw/r1/{i}', field = 'p', least = 2, most = 8 }";
+    basin.hand_out("p", &block("mesh/{i}", "echo > $1", keys));
+    basin.isolate("r1");
+    basin.run("r1", "amend p mesh/3 --priority 1").exits(0);
+    for (frame, priority) in [(1, 6), (2, 40), (3, 7)] {
+        basin.put("r1", &format!("raw/r1/{frame}"), &format!("{{\"p\": {priority}}}"));
+    }
+    basin.until("r1", "ls mesh/ --json", |ran| ran.names().len() == 3);
+    let tasks = basin.run("r1", "tasks p --json").exits(0).json();
+    let priority = |k: usize| tasks["answer"][k]["priority"].as_u64();
+    assert_eq!([0, 1, 2].map(priority), [6, 8, 1].map(Some), "{tasks}");
+}

@@ -1,0 +1,65 @@
+//! Conditions and priorities that come from a finding.
+
+use corvid_formats::finding::{is_open, priority};
+
+use super::editions::map;
+use super::refused;
+
+#[test]
+fn a_gate_reads_its_field_or_says_why_it_cannot() {
+    for (test, json, expected) in [
+        ("above = 0.50", r#"{"a": [{"b": 0.6}]}"#, Ok(true)),
+        ("above = 0.5", r#"{"a": [{"b": 0.5}]}"#, Ok(false)),
+        ("above = -1, below = 3", r#"{"a": {"0": {"b": 3}}}"#, Ok(false)),
+        ("is = true", r#"{"a": [{"b": true}]}"#, Ok(true)),
+        ("is = 'rock'", r#"{"a": [{"b": "sand"}]}"#, Ok(false)),
+        ("is = 3", r#"{"a": [{"b": 3.0}]}"#, Ok(true)),
+        ("is = 9007199254740993", r#"{"a": [{"b": 9007199254740992}]}"#, Ok(false)),
+        ("above = 0", r#"{"a": [{"b": "1"}]}"#, Err("which is not a number")),
+        ("above = 0", r#"{"a": []}"#, Err("has no field \"a.0.b\"")),
+        ("above = 0", r#"{"a": NaN}"#, Err("is not JSON")),
+    ] {
+        let plan = map("", &format!("when = {{ input = 's', field = 'a.0.b', {test} }}")).unwrap();
+        match (is_open(plan.block(0).gate().unwrap(), json.as_bytes()), expected) {
+            (Err(cause), Err(words)) => assert!(cause.contains(words), "{cause}"),
+            (answer, _) => assert_eq!(answer.ok(), expected.ok(), "{test} of {json}"),
+        }
+    }
+}
+
+#[test]
+fn findings_are_inputs_that_the_program_does_not_see() {
+    let rest = "inputs = ['frame']\nwhen = { input = 's//a.json', field = 'a', is = 1 }\n\
+                priority = { input = 'p', field = 'p', least = 3, most = 8 }";
+    let plan = map("", rest).unwrap();
+    assert_eq!(
+        (plan.inputs(0).join(" "), plan.files(0)),
+        ("frame s p".into(), [(1, "a.json".into())].into())
+    );
+    assert_eq!((plan.block(0).shown_inputs(), plan.block(0).priority), (1, 3));
+    let rate = |number| {
+        priority(plan.block(0).rating().unwrap(), format!("{{\"p\": {number}}}").as_bytes())
+    };
+    assert_eq!([-4.0, 5.6, 1e9].map(rate), [Ok(3), Ok(6), Ok(8)]);
+}
+
+#[test]
+fn a_flawed_gate_is_refused_with_its_line() {
+    for (flawed, words) in [
+        ("when = { input = 's', field = 'a' }", "when: give either"),
+        ("when = { input = 's', field = 'a', is = 1, above = 0 }", "when: give either"),
+        ("when = { input = 's', field = 'a', above = nan }", "above: "),
+        ("when = { input = 's', field = 'a', above = 2, below = 2 }", "below: no number"),
+        ("when = { input = 's/{1..2}', field = 'a', above = 2 }", "input: it names one"),
+        ("when = { input = 's/{i}', field = 'a', above = 2 }", "input: {i} is neither"),
+        ("when = { input = '../s', field = 'a', above = 2 }", "input: the name"),
+        ("when = { input = 's', field = 'a..b', above = 2 }", "field: "),
+        ("when = { input = 's', above = 2 }", "missing field `field`"),
+        ("priority = { input = 's', field = 'a', least = 5, most = 4 }", "most: "),
+        ("priority = { input = 's', field = 'a', most = 10 }", "most: "),
+        ("priority = { input = 's', field = 'a', max = 1 }", "unknown field `max`"),
+        ("optional = true", "optional: "),
+    ] {
+        refused(map("", flawed), &format!("p.toml:9: {words}"));
+    }
+}
