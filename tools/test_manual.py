@@ -93,6 +93,7 @@ class Manual(unittest.TestCase):
         printed = follow("quickstart.md", "planning.md", "tasks.md")
         for expected in [
             "\n4\n15\n31\n",
+            "did not find that sought is above 2",
             "is an edition with",
             "accepted results in results",
             "unexpected argument '--slop'",

@@ -6,6 +6,7 @@ and CORVID to the program.
 
 import contextlib
 import io
+import itertools
 import os
 import subprocess
 import tempfile
@@ -118,6 +119,21 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.get("fix/b", latest=True).data, b"2\n1\n")
         names = {task["name"] for task in self.node.tasks("fix", latest=True)}
         self.assertEqual(names, {"fix/a", self.node.latest("fix/b")})
+
+    def test_a_closed_gate_gives_an_empty_result(self):
+        for site, clay in [("ridge", b"0.1"), ("crater", b"0.9"), ("dunes", b"0.2")]:
+            self.node.put(f"clay/{site}", b'{"clay": %b}\n' % clay)
+        task = {
+            **example.PLAN["tasks"][0],
+            "name": "drill/{site}",
+            "inputs": ["clay/{site}"],
+        }
+        task["when"] = {"input": "clay/{site}", "field": "clay", "above": 0.5}
+        self.node.submit({"name": "drill", "tasks": [task]})
+        events = (it for it in self.node.feed() if it["name"].startswith("drill/"))
+        for event in itertools.islice(events, 3):
+            got, is_dull = self.node.get(event["name"]), event["name"] != "drill/crater"
+            self.assertEqual([event["empty"], got.empty, not got.data], [is_dull] * 3)
 
     def test_taking_over_a_plan_of_this_node_changes_nothing(self):
         task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}

@@ -172,8 +172,10 @@ class Client:
             # A request ends when the data comes, and a full node may have deleted it again.
             ranked = {} if priority is None else {"priority": priority}
             node.call("POST", "data/fetch", body={"names": [name], **ranked})
+        empty = headers.get("corvid-empty") == "true"
         return Content(
-            data=data,
+            data=b"" if empty else data,
+            empty=empty,
             hash=headers["corvid-hash"],
             state=cast(State, headers["corvid-state"]),
             provisional=headers["corvid-provisional"] == "true",

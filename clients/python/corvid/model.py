@@ -214,6 +214,7 @@ class Task(TypedDict):
     revision: list[int]
     running: bool
     here: bool
+    empty: bool
     flagged: bool
     withdrawn: bool
     lost: bool
@@ -248,6 +249,7 @@ class Dataset(TypedDict):
     hash: str
     size: int
     tree: bool
+    empty: bool
     origin: Literal["raw", "result", "log"]
     plans: list[str]
     state: State
@@ -339,12 +341,13 @@ class FeedEvent(TypedDict):
     index: int
     name: str
     hash: str
+    empty: bool
     flagged: bool
 
 
 @dataclass(frozen=True)
 class Content:
-    """A dataset's bytes. A tree of files is a tar archive."""
+    """A dataset's bytes. A tree of files is a tar archive, and an `empty` result has none."""
 
     data: bytes
     hash: str
@@ -354,6 +357,7 @@ class Content:
     withdrawn: bool
     flagged: bool
     edition: Edition | None = None
+    empty: bool = False
 
 
 class Sealed(TypedDict):

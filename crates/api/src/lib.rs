@@ -41,6 +41,8 @@ pub mod headers {
     /// `true` for a result that is not yet accepted.
     pub const PROVISIONAL: &str = "corvid-provisional";
     pub const FLAGGED: &str = "corvid-flagged";
+    /// `true` for the result of a task that had nothing to do.
+    pub const EMPTY: &str = "corvid-empty";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";
     /// Of a put that is sent in chunks: the least that it will take, in bytes.

@@ -65,3 +65,17 @@ browserTest("a corrected plan is checked, submitted and followed as a revision",
   await page.getByRole("link", { name: /^last@/ }).click();
   await sees(page, /last@\w+ is accepted/);
 });
+
+browserTest("a task behind a closed gate is shown as empty, with the reason", async (rig) => {
+  const [home, [{ address }]] = await fleet(rig, 3, 3);
+  const when = { input: "score", field: "clay", above: 0.5 };
+  rig.corvid("submit", planFile(rig, { name: "mesh", when }), "--node", home);
+  const page = await rig.open(address);
+  await visit(page, "mesh");
+  await sees(page, "starts only if score finds that clay is above 0.5");
+  rig.corvid("put", "score", rig.file("score", `{"clay": 0.1}`), "--node", home);
+  await sees(page, "empty because score did not find that clay is above 0.5");
+  await sees(page, "No program ran", "empty");
+  await follow(page, "Back to its plan");
+  await page.getByRole("row", { name: /^mesh ?empty/ }).waitFor();
+});

@@ -20,6 +20,7 @@ const previews = new Map();
 
 /** Each dataset is read once, however often the view is loaded. */
 export async function preview(source, dataset) {
+  if (dataset.empty) return h("p.note", "No program ran, so there is nothing to show.");
   if (dataset.tree) return h("p.note", "A folder of files. The download is its tar archive.");
   const key = dataset.hash ?? dataset.name;
   if (!previews.has(key)) {

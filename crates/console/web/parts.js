@@ -90,6 +90,7 @@ export function badges(item) {
   marks["on request"] = item.on_request;
   return [
     "running",
+    "empty",
     "on request",
     "lost",
     "flagged",

@@ -16,6 +16,7 @@ export const STATES = {
 
 /** What the badges of a task mean, where their names do not tell. */
 export const MARKS = {
+  empty: "its task had nothing to do",
   "on request": "it is saved, but goes home only when it is fetched",
   lost: "its result went with a retired node",
   cancelled: "it does not run again unless it is retried",

@@ -196,7 +196,11 @@ fn the_demo_finishes_its_plan_and_leaves_nothing() {
     let (_machine, scratch) = (the_machine(), tempdir().unwrap());
     let output = corvid().args(["demo", "--exit"]).env("TMPDIR", scratch.path()).output().unwrap();
     assert!(output.status.success(), "{}", printed(&output));
-    assert!(printed(&output).contains("All 241 results are accepted"), "{}", printed(&output));
+    for line in
+        ["rover-3 chose 2 of its 3", "an edition of the map", "All 241 results are accepted"]
+    {
+        assert!(printed(&output).contains(line), "{}", printed(&output));
+    }
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
     wait_until("every process is gone", || processes_of(&scratch).is_empty());
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use corvid_api::{
-    Client, Code, DatasetsQuery, GetQuery, NewDataset, PlanQuery, PlanStatus, PutOutcome,
-    TasksQuery,
+    Client, Code, DatasetsQuery, GetQuery, NameQuery, NewDataset, PlanQuery, PlanStatus,
+    PutOutcome, Task, TasksQuery,
 };
 use corvid_core::time::Millis;
-use corvid_kinds::survey::{self, Dataset, STOPS, Terrain};
+use corvid_kinds::survey::{self, Dataset, FRAMES, STOPS, Terrain};
 use tokio::task::spawn_blocking;
 
 use crate::error::Result;
@@ -74,6 +74,7 @@ impl Demo {
         self.say(format!("rover-{CUT_OFF} drives behind a ridge, and all its links go silent."));
         tokio::try_join!(self.survey(CUT_OFF), self.lose_rover())?;
         tokio::try_join!(self.survey(1), self.survey(3))?;
+        self.make_morning_map().await?;
         self.bring_back().await?;
         self.finish().await
     }
@@ -84,7 +85,7 @@ impl Demo {
         let plan = survey::plan(ROVERS);
         let submitted = ask(home, async |client| client.submit("survey.toml", plan).await).await?;
         self.say(format!(
-            "{HOME} takes a plan of {} tasks: stereo meshes, mineral classes and hazard maps.",
+            "{HOME} takes a plan of {} tasks: classify rocks, mesh the stops with clay or gypsum, and map those.",
             submitted.tasks
         ));
         for number in 1..=ROVERS {
@@ -141,13 +142,38 @@ impl Demo {
         Ok(())
     }
 
+    async fn make_morning_map(&self) -> Result<()> {
+        let home = self.fleet.node(HOME);
+        for number in [1, 3] {
+            let prefix = format!("mesh/rover-{number}/");
+            let query = TasksQuery { plan: PLAN.into(), prefix, ..TasksQuery::default() };
+            let previews = until(home, "get the previews and coarse meshes", async || {
+                let tasks = ask(home, async |client| client.tasks(&query).await).await?.answer.rows;
+                let is_done = |it: &Task| it.on_request || it.here && it.is_final;
+                let previews = tasks.iter().filter(|it| it.name.ends_with("preview") && !it.empty);
+                Ok(tasks.iter().all(is_done).then(|| previews.count() as u32))
+            });
+            let previews = previews.await?;
+            self.say(format!(
+                "rover-{number} chose {} of its {STOPS} stops to mesh. {previews} previews are home, \
+                 and the fine meshes wait for a request.",
+                previews / FRAMES
+            ));
+        }
+        let query = NameQuery { name: MAP.into(), stale: false };
+        let edition = ask(home, async |client| client.make_edition(&query).await).await?;
+        read(home, &edition.name).await?;
+        self.say(format!(
+            "The planners cannot wait for rover-{CUT_OFF}, so {HOME} makes an edition of the map from {} of {} frames.",
+            edition.has,
+            edition.has + edition.lacking
+        ));
+        Ok(())
+    }
+
     async fn bring_back(&self) -> Result<()> {
         let node = rover(&self.fleet, CUT_OFF);
-        let query = GetQuery::named(format!("hazard/rover-{CUT_OFF}/stop-{STOPS}.png"));
-        until(node, "map its last stop", async || {
-            ask(node, async |client| absent_as_none(client.get(&query).await)).await
-        })
-        .await?;
+        read(node, &format!("hazard/rover-{CUT_OFF}/stop-{STOPS}.png")).await?;
         self.say(format!(
             "rover-{CUT_OFF}, still alone, has made its own hazard maps, and drives on."
         ));
@@ -183,10 +209,7 @@ impl Demo {
             Ok((status.counts.accepted == status.tasks).then_some(status.tasks))
         })
         .await?;
-        let map = until(home, "get the map", async || {
-            ask(home, async |client| absent_as_none(client.get(&GetQuery::named(MAP)).await)).await
-        });
-        let map = map.await?.bytes().await.map_err(|cause| home.error(cause))?;
+        let map = read(home, MAP).await?;
         self.say(format!(
             "All {tasks} results are accepted. {MAP} ({} kB) joins all {ROVERS} rovers' meshes.",
             map.len() / 1_000
@@ -224,6 +247,14 @@ async fn status(node: &LocalNode) -> Result<Option<PlanStatus>> {
     let query = PlanQuery { plan: PLAN.into(), stale: false };
     let view = ask(node, async |client| absent_as_none(client.status(&query).await)).await?;
     Ok(view.map(|view| view.answer))
+}
+
+async fn read(node: &LocalNode, name: &str) -> Result<Vec<u8>> {
+    let (query, goal) = (GetQuery::named(name), format!("get {name}"));
+    let download = until(node, &goal, async || {
+        ask(node, async |client| absent_as_none(client.get(&query).await)).await
+    });
+    Ok(download.await?.bytes().await.map_err(|cause| node.error(cause))?.into())
 }
 
 async fn put(node: &LocalNode, datasets: &[Dataset]) -> Result<()> {

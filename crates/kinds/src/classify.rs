@@ -25,9 +25,19 @@ pub struct Args {
     /// Below this fit, from -1 to 1, no mineral is named.
     #[arg(long, default_value_t = 0.6)]
     least_fit: f64,
+    /// Minerals to look for, with commas between. The matches then go in the field `findings`, and
+    /// `sought` counts those of these minerals.
+    #[arg(long, value_delimiter = ',')]
+    seek: Vec<String>,
     /// Where to write the matches.
     #[arg(long)]
     out: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Search {
+    sought: usize,
+    findings: Vec<Finding>,
 }
 
 #[derive(Debug, Serialize)]
@@ -49,7 +59,17 @@ impl Args {
         let spectra = files::read(&self.spectra, Spectra::parse)?;
         let library = files::read(&self.library, Spectra::parse)?;
         let findings = classify(&spectra, &library, self.least_fit)?;
-        files::write(&self.out, serde_json::to_string_pretty(&findings)? + "\n")
+        for mineral in &self.seek {
+            let is_known = library.columns.iter().any(|(name, _)| name == mineral);
+            ensure!(is_known, "the library has no mineral {mineral:?}");
+        }
+        let minerals = findings.iter().flat_map(|finding| &finding.mineral);
+        let sought = minerals.filter(|mineral| self.seek.contains(mineral)).count();
+        let text = match self.seek.is_empty() {
+            true => serde_json::to_string_pretty(&findings),
+            false => serde_json::to_string_pretty(&Search { sought, findings }),
+        };
+        files::write(&self.out, text? + "\n")
     }
 }
 

@@ -121,6 +121,9 @@ pub struct Content {
     /// The bytes are a tree of files, as a tar archive.
     pub tree: bool,
     pub state: State,
+    /// Its task had nothing to do, as when its gate was closed. The bytes are only a marker.
+    #[serde(default)]
+    pub empty: bool,
     /// A result that is not yet accepted, and so may still be refused.
     pub provisional: bool,
     pub withdrawn: bool,

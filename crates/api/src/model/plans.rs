@@ -162,6 +162,9 @@ pub struct FeedEvent {
     pub index: u32,
     pub name: String,
     pub hash: String,
+    /// Its task had nothing to do, as when its gate was closed. The bytes are only a marker.
+    #[serde(default)]
+    pub empty: bool,
     /// Other bytes were found for the name, or it was gathered from a short list, so read it by
     /// this hash. A `final` event comes again when other bytes reach this node.
     pub flagged: bool,

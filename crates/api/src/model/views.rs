@@ -327,6 +327,9 @@ pub struct Task {
     pub running: bool,
     /// Its result is readable on this node.
     pub here: bool,
+    /// That result is empty, since it had nothing to do.
+    #[serde(default)]
+    pub empty: bool,
     pub flagged: bool,
     pub withdrawn: bool,
     /// Its result was not saved, and went with a retired node. It has to run again.
@@ -361,6 +364,9 @@ pub struct Dataset {
     pub hash: String,
     pub size: u64,
     pub tree: bool,
+    /// Its task had nothing to do, as when its gate was closed. The bytes are only a marker.
+    #[serde(default)]
+    pub empty: bool,
     pub origin: Origin,
     /// The ids of the plans whose tasks made the copies on the answering node.
     #[serde(default)]

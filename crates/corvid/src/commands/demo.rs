@@ -37,7 +37,7 @@ async fn show(dir: &Path, exit: bool) -> Outcome {
     export CORVID_NODE='{dir}'
     corvid status {PLAN}
     corvid why {MAP}
-    corvid get {MAP} -o basin.png
+    corvid get {MAP} --best -o basin.png
 ",
         address = home.client().await?.console_address(),
         dir = home.dir().display(),

@@ -132,6 +132,12 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         };
     let mut content = download.content.clone();
     match &args.out {
+        out if content.empty => {
+            output.note(format!("{name} is empty, so nothing was written; see `corvid why`."));
+            if out.is_some() {
+                output.show(&Receipt { content: &content, edition: edition.as_ref() }, |_| ())?;
+            }
+        }
         None if let Some(file) = &args.file => {
             download::drain_file(download, file, &mut io::stdout().lock()).await?
         }
@@ -187,6 +193,8 @@ struct Report {
     /// Accepted results, and raw data, that are now in the folder.
     accepted: u64,
     provisional: u64,
+    /// Results of tasks that had nothing to do. They get no file.
+    empty: u64,
     /// Tasks with no result, or none that is accepted unless --provisional was given.
     unfinished: u64,
     /// Results that did not reach this node in time.
@@ -385,6 +393,7 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.provisional, "provisional, written as NAME.provisional"),
             (report.moved, "written as NAME.result, since other results need the path NAME"),
             (report.flagged, "written, but flagged; see `corvid flags`"),
+            (report.empty, "left out as empty"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),
             (report.on_request, "left out as sent only on request; --priority asks for them"),
@@ -455,6 +464,11 @@ impl Writer<'_> {
             let mut any_read = false;
             for (name, (outcome, bytes)) in request.names.into_iter().zip(outcomes) {
                 let written = match outcome {
+                    ReadOutcome::Read(Content { empty: true, .. }) => {
+                        any_read = true;
+                        self.report.empty += 1;
+                        continue;
+                    }
                     ReadOutcome::Read(content) => {
                         any_read = true;
                         self.save(&name, &content, async |draft| {

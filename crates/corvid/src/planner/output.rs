@@ -234,6 +234,7 @@ pub fn marks<const N: usize>(labels: [(bool, &str); N]) -> String {
 pub fn standing(dataset: &Dataset) -> String {
     marks([
         (true, dataset.state.as_str()),
+        (dataset.empty, "empty"),
         (
             dataset.origin == Origin::Result && dataset.state < corvid_api::State::Accepted,
             "provisional",

@@ -2,6 +2,7 @@
 
 mod editions;
 mod findings;
+mod gates;
 mod outputs;
 mod revisions;
 
@@ -15,6 +16,8 @@ const SHELL: &str = r#"
 command = ["sh", "-ec", "{args}", "sh", "{output}", "{inputs}"]
 checks_writes = true
 "#;
+
+const JOIN: &str = "out=$1; shift; cat $@ > $out";
 
 /// The landers `l1` and up, the rovers `r1` and up, and the kind `sh`.
 fn fleet(landers: u32, rovers: u32) -> String {

@@ -9,6 +9,7 @@ use axum::extract::State;
 use corvid_api::{self as model, FeedEvent, FeedKind, FeedQuery, limits};
 use corvid_core::ids::{Hash, StartId, TaskId};
 use corvid_core::io::Notice;
+use corvid_core::pack::Blob;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
 
@@ -136,6 +137,7 @@ pub async fn feed(
         (BTreeMap::from_iter(plans), BTreeSet::from_iter(flagged))
     });
     let (plans, flagged) = known.await?;
+    let empty = Blob::empty_result().hash;
     let event = |&(kind, task, hash): &Entry| {
         Some(FeedEvent {
             kind,
@@ -143,6 +145,7 @@ pub async fn feed(
             index: task.index,
             name: plans.get(&task.plan)?.name(task.index),
             hash: hash.to_string(),
+            empty: hash == empty,
             flagged: flagged.contains(&task),
         })
     };

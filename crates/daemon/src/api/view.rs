@@ -213,6 +213,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         revision: report.token.map(revision).unwrap_or_default(),
         running: report.stage == Stage::Waiting && node.is_running(report.id),
         here: report.readable,
+        empty: report.empty,
         flagged: report.flagged,
         withdrawn: report.withdrawn,
         lost: node.lost_result(report.id).is_some(),
@@ -258,6 +259,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         hash: item.blob.hash.to_string(),
         size: item.blob.size,
         tree: item.blob.tree,
+        empty: dataset.is_empty_result(),
         origin,
         plans: copies
             .iter()

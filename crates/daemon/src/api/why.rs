@@ -17,6 +17,7 @@ use super::view::{self, Answer};
 
 const NAMED_NODES: usize = 8;
 const NAMED_LACKS: usize = 12;
+const SEARCHED_INPUTS: usize = 100;
 const LOST: &str = "seems to be lost: this node had it, and knows of no copy now; put it again";
 
 /// Say what a task waits for, or why a dataset is kept
@@ -84,8 +85,12 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             })
             .map_or(String::new(), |cause| format!("; {cause}"));
         let editions = waiting.map_or(String::new(), |_| super::editions::remark(node, &name));
+        let gate = task.as_ref().filter(|_| waiting.is_some()).and_then(|task| gate(node, task));
+        let gate = gate.map_or(String::new(), |(input, condition)| {
+            format!("; its program starts only if {input} finds that {condition}")
+        });
         Ok(Why {
-            sentence: format!("{name} {predicate}{absence}{editions}{pins}."),
+            sentence: format!("{name} {predicate}{absence}{gate}{editions}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             outputs,
@@ -138,6 +143,9 @@ fn about_task(
     };
     match wait {
         Wait::Nothing => match (task.stage, node.choose(&task.name, None)) {
+            (Stage::Accepted, Ok(_)) if task.empty && !task.flagged => {
+                format!("is accepted, and empty because {}", cause_of_empty(node, task))
+            }
             (Stage::Accepted, Ok(dataset)) => {
                 let flag = if task.flagged { " but flagged" } else { "" };
                 format!("is accepted{flag}, and {}", about_copy(node, &dataset))
@@ -322,6 +330,39 @@ fn about_task(
             format!("is saved, and needs {} from among {witnesses}{way_out}", count(needed, "more vote"))
         }
     }
+}
+
+/// The input that a task's gate reads, and the condition.
+fn gate(node: &Inspector, task: &TaskReport) -> Option<(String, String)> {
+    let plan = node.plan(task.id.plan)?;
+    let block = plan.block(task.id.index);
+    let condition = block.gate()?.to_string();
+    Some((plan.input(task.id.index, block.shown_inputs()), condition))
+}
+
+/// A result does not record why it is empty, so this names what the plan and the inputs here allow.
+fn cause_of_empty(node: &Inspector, task: &TaskReport) -> String {
+    let mut causes = Vec::new();
+    if let Some((input, condition)) = gate(node, task) {
+        causes.push(format!("{input} did not find that {condition}"));
+    }
+    if let Some(plan) = node.plan(task.id.plan) {
+        let block = plan.block(task.id.index);
+        let may_be_empty = |name: &String| match node.choose(name, None) {
+            Ok(dataset) => dataset.is_empty_result(),
+            Err(_) => node.producer(name).is_some(),
+        };
+        let inputs = (0..block.input_count).map(|position| plan.input(task.id.index, position));
+        match inputs.take(SEARCHED_INPUTS).find(may_be_empty) {
+            Some(_) if block.gather => causes.push("all that it gathers is empty".into()),
+            Some(input) => causes.push(format!("its input {input} is empty")),
+            None => {}
+        }
+        if block.is_optional() {
+            causes.push("a file that it reads is missing".into());
+        }
+    }
+    if causes.is_empty() { "it had nothing to do".into() } else { causes.join(", or ") }
 }
 
 /// A retired witness keeps its seat only if too few are left to replace it.

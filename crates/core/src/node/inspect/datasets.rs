@@ -40,6 +40,10 @@ pub struct Dataset<'a> {
 }
 
 impl Dataset<'_> {
+    pub fn is_empty_result(&self) -> bool {
+        self.item.lineage().is_some() && self.item.blob.is_empty_result()
+    }
+
     pub fn provisional(&self) -> bool {
         self.item.lineage().is_some() && self.firmness < Firmness::Accepted
     }

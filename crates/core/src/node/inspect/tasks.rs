@@ -30,6 +30,8 @@ pub struct TaskReport {
     /// The most time that can pass before another node may claim it.
     pub lease_left: Option<Millis>,
     pub readable: bool,
+    /// Its result is here, and is empty.
+    pub empty: bool,
     pub flagged: bool,
     pub withdrawn: bool,
     /// Also if it has a result that is not yet accepted, or is skipped.
@@ -129,7 +131,8 @@ impl<'a> Inspector<'a> {
         let (name, block, cell) =
             (known.plan.name(id.index), known.plan.block(id.index), self.cell(id));
         let amended = cell.and_then(|cell| cell.orders.as_ref()?.priority);
-        let held = held(cell);
+        let (held, result) = (held(cell), self.choose(&name, None).ok());
+        let (readable, empty) = (result.is_some(), result.is_some_and(|it| it.is_empty_result()));
         Some(TaskReport {
             id,
             kind: block.kind.clone(),
@@ -139,7 +142,8 @@ impl<'a> Inspector<'a> {
             holder: held.and_then(TaskCell::holder),
             token: cell.and_then(|cell| cell.token),
             lease_left: held.map(|cell| self.node.cx.clocks.until_claimable(cell, self.now)),
-            readable: self.choose(&name, None).is_ok(),
+            readable,
+            empty,
             flagged: self.is_flagged(id),
             withdrawn: self.withdrawal(id).is_some(),
             cancelled: cell.is_some_and(|cell| !cell.closed && cell.cancelled()),

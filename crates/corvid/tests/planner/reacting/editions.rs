@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{block, fleet};
+use super::{JOIN, block, fleet};
 use crate::support::{Basin, Ran};
 
 const TEAM: [&str; 3] = ["r6", "r7", "r8"];
@@ -17,7 +17,7 @@ fn morning() -> Basin {
     let each = "each = { r = '1..8' }\ninputs = ['raw/r{r}']\nnear = 'r{r}'";
     let all = "inputs = ['tile/{1..8}']\ngather = true\neditions = { at = ['30m'], least = '25%' }";
     let blocks = block("tile/{r}", "grep frame $2 > $1", each)
-        + &block("map", "out=$1; shift; cat $@ > $out", all).replace("30h", "1h");
+        + &block("map", JOIN, all).replace("30h", "1h");
     basin.hand_out("p", &format!("witnesses = ['l1', 'l2', 'l3', 'l4']\n{blocks}"));
     basin
 }
@@ -106,7 +106,7 @@ fn homes_on_both_sides_of_a_split_each_make_their_own() {
 fn an_edition_does_not_lack_what_will_never_exist_and_a_withdrawn_one_is_passed_over() {
     let basin = Basin::with(&fleet(1, 2));
     let all = "inputs = ['a/{1..99}', 'b/{1,2}']\ngather = true";
-    basin.hand_out("p", &block("map", "out=$1; shift; cat $@ > $out", all));
+    basin.hand_out("p", &block("map", JOIN, all));
     basin.put("l1", "a/1", "one\n");
     basin.run("l1", "seal a/").exits(0);
     basin.run("l1", "edition map").says("has 1 of 3 inputs").says("it lacks b/1 and b/2");

@@ -2,10 +2,8 @@
 
 use std::process::Command;
 
-use super::{block, fleet};
+use super::{JOIN, block, fleet};
 use crate::support::{Basin, Ran};
-
-const JOIN: &str = "out=$1; shift; cat $@ > $out";
 
 /// Three rovers classify and mesh eight frames each. `odd` is the last frame of `r1`, and `style` marks the meshes of `r3`.
 fn survey(odd: &str, style: &str) -> String {
