@@ -19,8 +19,9 @@ pub const MAX_EDITIONS: usize = 24;
 /// A node makes an edition within one step. So the gathers, all that is built on them, and the
 /// inputs of both come to no more than this.
 const MOST_NAMES: u64 = 500_000;
-/// An edition that is made too late for its task's deadline is due this long after it could have run.
-const LATE_SPAN: Millis = HOUR;
+/// An edition is due at most this long after it could have run, or it would wait behind the very
+/// backlog for which it is made.
+const LONGEST_WAIT: Millis = HOUR;
 
 /// When a block's gathers have editions.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -163,7 +164,8 @@ impl Plan {
             // The inputs are on the node that makes the edition, wherever the planner expected them.
             block.near = None;
             let left = block.deadline.saturating_sub(occasion.age);
-            block.deadline = if left > block.runtime { left } else { block.runtime + LATE_SPAN };
+            let latest = block.runtime + LONGEST_WAIT;
+            block.deadline = if left > block.runtime { left.min(latest) } else { latest };
             draft.push(&block);
         }
         let Occasion { of, number, as_of, .. } = occasion;
@@ -176,15 +178,22 @@ impl Plan {
     /// That of a task of this edition of `source`.
     pub fn coverage(&self, task: u32, source: &Self) -> Coverage {
         let tag = self.def.edition().map_or("", |edition| &edition.tag);
-        let (mut coverage, mut seen, mut open) = (Coverage::default(), BTreeSet::new(), vec![task]);
-        while let Some(task) = open.pop() {
-            let full = self.name(task).strip_suffix(tag).and_then(|name| source.producer(name));
-            let Some(full) = full.filter(|_| seen.insert(task)) else { continue };
-            let read = BTreeSet::from_iter(self.inputs(task));
+        let own = |name: &str| self.producer(&format!("{name}{tag}"));
+        let full = self.name(task).strip_suffix(tag).and_then(|name| source.producer(name));
+        let (mut coverage, mut seen) = (Coverage::default(), BTreeSet::new());
+        let mut open = Vec::from_iter(full);
+        while let Some(full) = open.pop() {
+            if !seen.insert(full) {
+                continue;
+            }
+            let read = own(&source.name(full)).into_iter().flat_map(|task| self.inputs(task));
+            let read = BTreeSet::from_iter(read);
             for input in source.inputs(full) {
                 if read.contains(&input) {
                     coverage.has.insert(input);
-                } else if let Some(maker) = self.producer(&format!("{input}{tag}")) {
+                } else if let Some(maker) = source.producer(&input)
+                    && (source.block(maker).editions().is_some() || own(&input).is_some())
+                {
                     open.push(maker);
                 } else {
                     coverage.lacks.insert(input);

@@ -116,3 +116,16 @@ fn an_edition_does_not_lack_what_will_never_exist_and_a_withdrawn_one_is_passed_
     basin.run("l1", "withdraw p@e2 --reason smudged").exits(0);
     assert_eq!(best(&basin, "l1").out, "one\n");
 }
+
+#[test]
+fn an_edition_is_due_soon_and_lacks_each_input_of_a_gather_that_has_none() {
+    let basin = Basin::with(&fleet(1, 2));
+    let rows =
+        "each = { r = '1..2' }\ninputs = ['raw/{r}/{1..5}']\ngather = true\neditions = { at = [] }";
+    let map = block("map", JOIN, "inputs = ['row/{1..2}']\ngather = true");
+    basin.hand_out("p", &(block("row/{r}", JOIN, rows) + &map));
+    basin.put("l1", "raw/1/1", "one\n");
+    basin.run("l1", "edition map").says("has 1 of 10 inputs");
+    let tasks = basin.run("l1", "tasks p@e1 --json").json();
+    assert!(tasks["answer"][0]["due_in_s"].as_f64().unwrap() <= 3601.0, "{tasks}");
+}
