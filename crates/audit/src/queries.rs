@@ -1,6 +1,7 @@
 //! What the evidence shows so far, for tests that wait on it.
 
 use corvid_core::ids::{Hash, NameKey, NodeId, PackId, RunId};
+use corvid_core::plan::Plan;
 use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
@@ -80,6 +81,11 @@ impl Auditor {
             let journey = &self.progress.journeys[task];
             journey.final_at.is_some() || journey.stays && journey.accepted_at.is_some()
         })
+    }
+
+    /// The task that makes the name, in the scenario or in a derived plan.
+    pub fn producer(&self, name: &str) -> Option<(&Plan, u32)> {
+        self.tasks.named(name).map(|task| (&*self.tasks.plans[task.plan].plan, task.index))
     }
 
     /// Whether any node has accepted a result of this task.

@@ -231,9 +231,7 @@ impl Group<'_> {
         if self.has(&name) && plan.deliver(task).iter().any(waits) {
             return stuck("has not reached a node that it is to be delivered to");
         }
-        let is_settled = |input: &String| {
-            self.world.scenario().producer(input).is_none() || audit.is_final(input)
-        };
+        let is_settled = |input: &String| audit.producer(input).is_none() || audit.is_final(input);
         // A node that takes over, or has lost its disk, cannot gather what a planner has had deleted.
         let is_new_home = home != Some(submission.home())
             || lost_data_since(self.world, submission.home(), submission.at);
@@ -276,11 +274,10 @@ impl Group<'_> {
     /// Whether the manual has a seal rule this name out: it is raw data that a seal leaves out and
     /// the group lacks, or a task that is built on such, and was not accepted first.
     fn is_void(&self, name: &str) -> bool {
-        let (scenario, audit) = (self.world.scenario(), self.world.audit());
-        let Some((submission, task)) = scenario.producer(name) else {
+        let audit = self.world.audit();
+        let Some((plan, task)) = audit.producer(name) else {
             return !self.has(name) && self.members().any(|node| leaves_out(node, name));
         };
-        let plan = &scenario.submissions[submission].plan;
         let mut voids = plan.inputs(task).into_iter().map(|input| self.is_void(&input)).peekable();
         !audit.was_accepted(name)
             && match plan.block(task).gather {
@@ -296,11 +293,10 @@ impl Group<'_> {
 
     /// Whether it is raw data that was never put, or a task whose first input is such a name.
     fn rests_on_nothing(&self, name: &str) -> bool {
-        let scenario = self.world.scenario();
-        let Some((submission, task)) = scenario.producer(name) else {
+        let Some((plan, task)) = self.world.audit().producer(name) else {
             return !self.world.audit().was_produced(name);
         };
-        let inputs = scenario.submissions[submission].plan.inputs(task);
+        let inputs = plan.inputs(task);
         inputs.first().is_some_and(|input| self.rests_on_nothing(input))
     }
 

@@ -83,7 +83,9 @@ impl Record {
         }
         let mut held = self.touched.clone();
         held.extend(audit.standing_pins(world.now()).into_iter().map(|(.., name)| name.to_owned()));
-        for plan in scenario.submissions.iter().map(|submission| &submission.plan) {
+        let derived = audit.derived_plans();
+        let submitted = scenario.submissions.iter().map(|submission| &submission.plan);
+        for plan in submitted.chain(derived.iter().map(|it| &it.plan)) {
             let open = (0..plan.task_count()).filter(|&it| !audit.was_accepted(&plan.name(it)));
             held.extend(open.flat_map(|task| plan.inputs(task)));
         }
