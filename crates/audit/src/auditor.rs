@@ -112,6 +112,12 @@ impl Auditor {
         Self { data_scale, ..self }
     }
 
+    /// For a run whose findings are the stand-ins of [`gates`](crate::gates).
+    pub fn with_simulated_findings(mut self) -> Self {
+        self.answers.is_simulated = true;
+        self
+    }
+
     /// Tells of prefixes and names that may be released besides the scenario's. Call it before
     /// anything is stored.
     pub fn expect_releases(&mut self, prefixes: &[String]) {

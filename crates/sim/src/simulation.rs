@@ -91,7 +91,7 @@ impl Simulation {
         let right_answer = Box::new(|question: Question<'_>| {
             Some(answer(question.name, question.inputs.iter().copied()))
         });
-        let mut auditor = Auditor::new(&scenario, right_answer, 0);
+        let mut auditor = Auditor::new(&scenario, right_answer, 0).with_simulated_findings();
         whims.iter().for_each(|whim| auditor.expect_releases(&released_by(&whim.command)));
         let mut simulation = Self {
             world: World::start(Arc::new(Setting { scenario, options }), whims),

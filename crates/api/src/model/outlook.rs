@@ -80,6 +80,7 @@ pub enum Limit {
     Uplink,
     BeyondForecast,
     UnseenInputs,
+    Gates,
 }
 
 impl fmt::Display for Expected {

@@ -14,11 +14,11 @@ pub(super) type Counts = Vec<u32>;
 
 /// The least time that a task takes of a slot. The first output of a process pays for all.
 pub(super) fn slot_time(block: &Block) -> Millis {
-    if block.rides() { 0 } else { block.runtime }
+    if block.rides() || block.may_be_empty() { 0 } else { block.runtime }
 }
 
 pub(super) fn homeward_bytes(block: &Block) -> u64 {
-    if block.is_on_request() { 0 } else { block.output_bytes }
+    if block.is_on_request() || block.may_be_empty() { 0 } else { block.output_bytes }
 }
 
 /// The most of these tasks that the fleet's slots can run by their deadlines.
@@ -27,7 +27,7 @@ pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, fleet: &Fleet) -> Count
     // A node cannot finish a part of a task, which matters where it has time or room for only a few.
     let whole = |(block, &count): (&Block, &u32)| {
         // A plan of one block a task would ask every node about every task, and gain nothing by it.
-        if count < 2 || block.runtime == 0 {
+        if count < 2 || block.runtime == 0 || block.may_be_empty() {
             return count;
         }
         let demand = block.demand(fleet);

@@ -3,16 +3,20 @@
 use std::ops::Range;
 
 use corvid_core::ids::{Hash, NodeId};
+use corvid_core::pack::Blob;
 use corvid_core::time::Millis;
 use rustc_hash::FxHashMap;
 
 use crate::checks::accepted::AcceptedCheck;
 use crate::evidence::{Answer, Question, Run};
 use crate::findings::{Findings, Promise};
+use crate::gates;
 use crate::tasks::{PerTask, Raw, Source, Task, Tasks};
 
 pub struct AnswerCheck {
     answer: Answer,
+    /// Findings are the stand-ins of [`gates`].
+    pub is_simulated: bool,
     slack: Millis,
     spells: Vec<(NodeId, Range<Millis>)>,
     /// What each task's runs gave on nodes under the fault, right or wrong.
@@ -45,6 +49,7 @@ impl AnswerCheck {
     pub fn new(tasks: &Tasks, answer: Answer, slack: Millis) -> Self {
         Self {
             answer,
+            is_simulated: false,
             slack,
             spells: Vec::new(),
             suspects: FxHashMap::default(),
@@ -92,19 +97,20 @@ impl AnswerCheck {
             Source::Task(input) => self.verdicts[input],
             Source::Missing => Verdict::default(),
         };
-        let mut given: Vec<_> = inputs.iter().map(verdict).collect();
+        let given: Vec<_> = inputs.iter().map(verdict).collect();
         let mut taint = given.iter().map(|input| input.taint).max().unwrap_or_default();
-        given.retain(|input| input.hash.is_some() || !block.gather);
+        let is_gathered = |at: usize| block.gather && at < block.shown_inputs() as usize;
         let doubtful: Vec<_> = (0..given.len()).filter(|&at| given[at].may_be_void).collect();
-        let may_be_void =
-            if block.gather { doubtful.len() == given.len() } else { !doubtful.is_empty() };
+        let mut shown = given.iter().take(block.shown_inputs() as usize);
+        let may_be_void = doubtful.iter().any(|&at| !is_gathered(at))
+            || block.gather && shown.all(|input| input.may_be_void || input.hash.is_none());
         let answer_without = |left_out: &[usize]| {
-            let kept = given.iter().enumerate().filter(|(at, _)| !left_out.contains(at));
-            let hashes: Vec<_> = kept.map(|(_, input)| input.hash).collect::<Option<_>>()?;
-            let (kind, output_bytes) = (&block.kind, block.output_bytes);
+            let hash = |at: usize| given[at].hash.filter(|_| !left_out.contains(&at));
+            let hashes = Vec::from_iter((0..given.len()).map(hash));
             // A gathering task with nothing to gather is skipped, and so has no right answer.
-            let question = Question { name: &name, kind, inputs: &hashes, output_bytes };
-            (!hashes.is_empty() || inputs.is_empty()).then(|| (self.answer)(question))?
+            let can_run = (0..hashes.len()).all(|at| hashes[at].is_some() || is_gathered(at))
+                && (hashes.is_empty() || hashes.iter().any(Option::is_some));
+            can_run.then(|| self.right_answer(task, tasks, &hashes, accepted))?
         };
         let mut right = answer_without(&[]);
         if block.gather && accepted.is_some() && accepted != right {
@@ -140,6 +146,29 @@ impl AnswerCheck {
         // With no acceptance on record, a suspect run leaves it open what dependents were built on.
         let assumed = right.filter(|_| !self.suspects.contains_key(&task));
         self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint, may_be_void };
+    }
+
+    fn right_answer(
+        &self,
+        task: Task,
+        tasks: &Tasks,
+        inputs: &[Option<Hash>],
+        accepted: Option<Hash>,
+    ) -> Option<Hash> {
+        let (block, empty) = (tasks.block(task), Blob::empty_result().hash);
+        let Some(inputs) =
+            &gates::shown(&tasks.plans[task.plan].plan, task.index, inputs, self.is_simulated)
+        else {
+            return Some(empty);
+        };
+        // Real findings are in bytes that the audit does not read.
+        if !self.is_simulated
+            && (block.is_optional() || block.gate().is_some() && accepted == Some(empty))
+        {
+            return None;
+        }
+        let (name, kind, output_bytes) = (&tasks.name(task), &block.kind, block.output_bytes);
+        (self.answer)(Question { name, kind, inputs, output_bytes })
     }
 
     /// Whether a seal can have had the task skipped. Ask once it has been judged.

@@ -82,6 +82,11 @@ impl Block {
         self.keys.contains(&BlockKey::Optional)
     }
 
+    /// Whether a finding or a missing file can spare its tasks their run.
+    pub fn may_be_empty(&self) -> bool {
+        self.gate().is_some() || self.is_optional()
+    }
+
     /// How many inputs the program sees. That of the gate follows, and then that of the rating.
     pub fn shown_inputs(&self) -> u32 {
         let hidden = u32::from(self.gate().is_some()) + u32::from(self.rating().is_some());

@@ -28,6 +28,8 @@ pub struct Pending {
     pub hosts: Option<Hosts>,
     /// Their place among the outputs of a process. Only the first competes for slots.
     pub output: u8,
+    /// A finding may spare them their run.
+    pub may_be_empty: bool,
     /// The mission time before which no node with slots has the plan.
     pub arrival: Millis,
     /// If they need data from other nodes than their holder, a number that stands for those.
@@ -94,12 +96,14 @@ pub enum Limit {
     BeyondForecast,
     /// They need data from nodes that are out of reach, unless their holder has it already.
     UnseenInputs,
+    /// Slots, links or room would be short if all their gates opened.
+    Gates,
 }
 
 impl Limit {
     /// Whether this node cannot tell what becomes of such tasks.
     pub fn is_doubt(self) -> bool {
-        matches!(self, Self::BeyondForecast | Self::UnseenInputs)
+        matches!(self, Self::BeyondForecast | Self::UnseenInputs | Self::Gates)
     }
 }
 

@@ -294,6 +294,10 @@ fn loss(
             model::Limit::BeyondForecast,
             "the forecast does not say when a node with slots will have the plan".into(),
         ),
+        Limit::Gates => (
+            model::Limit::Gates,
+            "too few slots, links or room, if their findings let all of them run".into(),
+        ),
         Limit::UnseenInputs => (
             model::Limit::UnseenInputs,
             format!("late unless their holder already has their inputs from {named}"),

@@ -1,5 +1,6 @@
 //! One seed's scenario, as the files that a user would write.
 
+mod gates;
 mod needs;
 mod outputs;
 mod sleep;
@@ -54,6 +55,8 @@ pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
 const FIRST_TIMED_MAILED_SEED: u64 = 3_001_000_000;
 /// These wide seeds also have tasks with several outputs, editions and revisions.
 pub const REACTING_SEEDS: Range<u64> = 2_300_000_000..2_400_000_000;
+/// Those from this one on also have tasks that depend on findings.
+pub const FIRST_GATED_SEED: u64 = 2_301_000_000;
 /// Seeds from this one on also have relays, and plans that name a `home`.
 pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
 
@@ -260,6 +263,9 @@ impl Case {
         }
         if REACTING_SEEDS.contains(&seed) {
             outputs::add(dice, &mut work.plans);
+            if seed >= FIRST_GATED_SEED {
+                gates::add(dice, &mut work.plans);
+            }
             reactions::add_editions(dice, &mut work.plans);
         }
         files.extend(work.plans);

@@ -5,11 +5,13 @@ use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, JobId, NodeId};
 use corvid_core::io::{Event, Job, Yield};
 use corvid_core::needs::Share;
+use corvid_core::pack::Blob;
 use corvid_core::time::{MINUTE, Millis};
 use corvid_kinds::synthetic::runtime_factor;
 use rand::Rng;
 
 use super::World;
+use super::findings::{findings, screened};
 use super::host::Host;
 use super::process::Stimulus;
 use crate::agenda::{Micros, micros};
@@ -33,10 +35,12 @@ pub struct Running {
 impl World {
     pub(super) fn start_job(&mut self, id: NodeId, job: Job) {
         let Host { disk, process, .. } = &self.hosts[id];
-        let unreadable = job.inputs.iter().find(|(_, at)| {
-            !disk.can_read(at, self.setting.options.thorough)
-                && !process.as_ref().is_some_and(|process| process.writer.is_writing(at))
-        });
+        let inputs = job.inputs.iter().map(|(name, extent)| (name, extent));
+        let unreadable =
+            inputs.chain(findings(&job).map(|it| (&it.name, &it.extent))).find(|(_, at)| {
+                !disk.can_read(at, self.setting.options.thorough)
+                    && !process.as_ref().is_some_and(|process| process.writer.is_writing(at))
+            });
         if let Some((name, extent)) = unreadable {
             if !disk.is_rotten(extent.pack) {
                 return self.breach(id, format!("ran {} without the bytes of {name}", job.name));
@@ -59,6 +63,7 @@ impl World {
         );
         let runtime = (micros(job.runtime) as f64 * factor * self.setting.scenario.bias.runtime
             / speed) as Micros;
+        let runtime = if screened(&job).is_some() { runtime } else { 0 };
         let done = self.hosts[id].disk.checkpoints.get(&job.task).copied().unwrap_or(0);
         let (whole, runtime) = (runtime, runtime.saturating_sub(done));
         if self.keeps_checkpoints(&job) && runtime > micros(CHECKPOINT_GAP) {
@@ -129,6 +134,16 @@ impl World {
 
     /// How the job's program ends, and the hashes of what it made.
     fn outcome(&mut self, id: NodeId, job: &Job) -> (Event, Vec<Hash>) {
+        let Some(inputs) = screened(job) else {
+            let blob = Blob::empty_result();
+            let outputs = Vec::from_iter(products(job).map(|_| Yield {
+                bytes: self.stage(id),
+                blob,
+                failed: false,
+            }));
+            let hashes = vec![blob.hash; outputs.len()];
+            return (ending(job, outputs, false), hashes);
+        };
         let failing = self.setting.options.failing.get(&job.kind);
         let failed = failing.is_some_and(|&share| self.hosts[id].rng.random_bool(share));
         let needed = self.setting.scenario.bias.output_bytes(job.output_bytes);
@@ -146,20 +161,14 @@ impl World {
                 || cuts.is_some_and(|share| rng.random_bool(share));
             let hash = match is_junk {
                 true => Hash(rng.random()),
-                false => answer(name, job.inputs.iter().map(|(_, extent)| extent.blob.hash)),
+                false => answer(name, inputs.iter().copied()),
             };
             let size =
                 if failed { LOG_BYTES } else { self.setting.scenario.bias.output_bytes(bytes) };
             hashes.extend((!failed).then_some(hash));
             outputs.push(Yield { bytes: self.stage(id), blob: blob(hash, size), failed });
         }
-        let (Yield { bytes, blob, .. }, unsure) = (outputs[0], cuts.is_some());
-        let event = match job.outputs.is_empty() {
-            true if failed => Event::Failed { job: job.id, log: bytes, blob },
-            true => Event::Finished { job: job.id, output: bytes, blob, unsure },
-            false => Event::Yielded { job: job.id, outputs, unsure },
-        };
-        (event, hashes)
+        (ending(job, outputs, cuts.is_some()), hashes)
     }
 
     pub(super) fn stop_job(&mut self, id: NodeId, job: JobId) {
@@ -194,6 +203,15 @@ impl World {
             let output = hashes.get(place).copied();
             self.observe(id, Evidence::Ran(Run { name: name.into(), began, output }));
         }
+    }
+}
+
+fn ending(job: &Job, outputs: Vec<Yield>, unsure: bool) -> Event {
+    let Yield { bytes, blob, failed } = outputs[0];
+    match job.outputs.is_empty() {
+        true if failed => Event::Failed { job: job.id, log: bytes, blob },
+        true => Event::Finished { job: job.id, output: bytes, blob, unsure },
+        false => Event::Yielded { job: job.id, outputs, unsure },
     }
 }
 

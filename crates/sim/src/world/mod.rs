@@ -4,6 +4,7 @@ mod clients;
 mod deriving;
 mod editions;
 mod faults;
+mod findings;
 mod holds;
 mod host;
 mod jobs;

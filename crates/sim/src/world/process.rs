@@ -303,7 +303,7 @@ impl World {
             Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
             Effect::Mail(effect) => self.carry_out_mail(id, effect),
             Effect::Run(job) => self.start_job(id, job),
-            Effect::Rate(_) => todo!("the simulator has no findings yet"),
+            Effect::Rate(question) => self.rate(id, *question),
             Effect::Stop(job) => self.stop_job(id, job),
             Effect::Suspend(job) => self.suspend_job(id, job),
             Effect::Resume(job) => self.resume_job(id, job),

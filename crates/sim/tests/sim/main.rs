@@ -12,6 +12,7 @@ mod effort;
 mod estimates;
 mod first_witnesses;
 mod full;
+mod gates;
 mod hauling;
 mod homes;
 mod keeping;

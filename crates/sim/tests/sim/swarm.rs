@@ -4,8 +4,8 @@ use std::ops::{RangeBounds, RangeInclusive};
 use std::path::Path;
 
 use corvid_sim::swarm::{
-    Case, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED, REACTING_SEEDS, Verb,
-    replay_command,
+    Case, FIRST_GATED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED, REACTING_SEEDS,
+    Verb, replay_command,
 };
 
 /// Each test takes five seeds, so that a test runner can spread them over its cores.
@@ -43,6 +43,8 @@ fives! {
         wide_050 50 wide_055 55 wide_060 60 wide_065 65 wide_070 70;
     REACTING_SEEDS.start =>
         reacting_000 0;
+    FIRST_GATED_SEED =>
+        gated_000 0;
     FIRST_SLEEPY_SEED =>
         sleepy_000 0 sleepy_005 5 sleepy_010 10;
 }

@@ -222,8 +222,14 @@ impl Inquiry {
                 }
                 Fate::Pending(kind) => {
                     let Prospect { on_time, losses } = &prospects[place(&kind)];
+                    let cause = |limit| match limit {
+                        Limit::Slots | Limit::Links | Limit::FullDisk if kind.may_be_empty => {
+                            Limit::Gates
+                        }
+                        limit => limit,
+                    };
                     let losses = Vec::from_iter(
-                        losses.iter().map(|(limit, it)| (*limit, mean(it, &typical))),
+                        losses.iter().map(|(limit, it)| (cause(*limit), mean(it, &typical))),
                     );
                     for (at, &(limit, share)) in losses.iter().enumerate() {
                         let source = culprits.get(&kind).filter(|&&(own, _)| own <= at);

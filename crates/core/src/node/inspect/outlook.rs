@@ -293,6 +293,7 @@ impl<'a> Inspector<'a> {
             lead_bytes: sizes.of(self, &known.plan, block),
             output_bytes: if block.is_on_request() { 0 } else { expected.output_bytes },
             output: block.output().map_or(0, |output| output.own),
+            may_be_empty: block.may_be_empty(),
             hosts: None,
             arrival: 0,
             sources: None,

@@ -22,6 +22,12 @@ pub struct Ratings {
     asked: BTreeSet<TaskId>,
 }
 
+impl Ratings {
+    pub fn is_pending(&self, task: TaskId) -> bool {
+        self.wanted.contains(&task) || self.asked.contains(&task)
+    }
+}
+
 /// Whether the task must not start before its finding has been read.
 pub fn awaits_rating(block: &Block, cell: &TaskCell) -> bool {
     block.rating().is_some_and(|rating| rating.least < rating.most)

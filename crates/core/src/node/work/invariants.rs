@@ -35,7 +35,13 @@ impl Work {
                 return Err(format!("takes {task:?} for {:?}, against its jobs", duty.state));
             }
             if self.agenda.arrears.is_empty() {
-                check_inputs(storage, &plans[&task.plan], task, duty)?;
+                check_inputs(
+                    storage,
+                    &plans[&task.plan],
+                    task,
+                    duty,
+                    self.ratings.is_pending(task),
+                )?;
             }
         }
         Ok(())
@@ -101,7 +107,13 @@ impl Work {
     }
 }
 
-fn check_inputs(storage: &Storage, known: &Known, task: TaskId, duty: Duty) -> Outcome {
+fn check_inputs(
+    storage: &Storage,
+    known: &Known,
+    task: TaskId,
+    duty: Duty,
+    is_being_rated: bool,
+) -> Outcome {
     // Waking the plan would change what the node does next.
     let Some(plan) = known.plan.awake().filter(|_| duty.state != State::Running) else {
         return Ok(());
@@ -115,7 +127,7 @@ fn check_inputs(storage: &Storage, known: &Known, task: TaskId, duty: Duty) -> O
         return Err(format!("holds {task:?} back, though it lacks an input"));
     } else if duty.state == State::Ready && !is_counted {
         return Err(format!("takes {task:?} for ready without its inputs"));
-    } else if matches!(duty.state, State::Waiting | State::Short) && is_counted {
+    } else if matches!(duty.state, State::Waiting | State::Short) && is_counted && !is_being_rated {
         return Err(format!("has {task:?} wait, though its inputs are here"));
     }
     agrees(&format!("the presence of all inputs of {task:?}"), is_counted, is_here && !is_held_back)

@@ -28,6 +28,7 @@ pub struct Writer {
     has_timer: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are effects")]
 enum Held {
     /// With the session that it was meant for, if it concerns a peer.
     Effect(Effect, Option<Session>),
