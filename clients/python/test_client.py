@@ -211,6 +211,15 @@ class ClientTest(unittest.TestCase):
             self.node.retire("nobody")
         self.assertEqual(self.node.unsaved()["answer"]["lost"], [])
 
+    def test_a_plan_records_its_author(self):
+        task = {"name": "signed", "kind": "sort", "inputs": ["raw/never"]}
+        task |= {"runtime": "1s", "output_size": "1 kB", "deadline": "1h"}
+        self.node.with_author("Zoë").submit({"name": "signed", "tasks": [task]})
+        deeds = self.node.status("signed")["answer"]["deeds"]
+        self.assertEqual(
+            [(it["act"], it["author"]) for it in deeds], [("submit", "Zoë")]
+        )
+
     def test_the_types_match_the_openapi_document(self):
         schemas = self.node.call("GET", "openapi.json")["components"]["schemas"]
         for name, kind in vars(model).items():

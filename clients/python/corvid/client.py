@@ -4,13 +4,14 @@ import contextlib
 import copy
 import http.client
 import json
+import os
 import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, Self, cast
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from corvid import tree
 from corvid.model import (
@@ -70,8 +71,16 @@ class Client:
         """With `stale`, the node answers even while it is catching up."""
         self._address = address
         self._headers = {"Authorization": f"Bearer {credential.strip()}"}
+        author = os.environ.get("CORVID_AUTHOR") or os.environ.get("USER", "")
+        self._headers["Corvid-Author"] = quote(author)
         self._stale = stale
         self._deadline = float("inf")
+
+    def with_author(self, author: str) -> Self:
+        """A client whose plans and orders are recorded under this name."""
+        other = copy.copy(self)
+        other._headers = {**self._headers, "Corvid-Author": quote(author)}
+        return other
 
     @classmethod
     def of_node(cls, folder: str | Path, *, stale: bool = False) -> Self:

@@ -104,10 +104,20 @@ class Repeat(TypedDict):
     every_s: float
 
 
+class Deed(TypedDict):
+    act: str
+    author: str | None
+    node: str
+    at_s: float
+    tasks: int
+    text: str
+
+
 class PlanStatus(TypedDict):
     plan: str
     name: str
     submitters: list[str]
+    deeds: list[Deed]
     homes: list[Peer]
     submitted_s: float
     begins_in_s: float | None

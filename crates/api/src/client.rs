@@ -42,6 +42,8 @@ pub struct Client {
     http: reqwest::Client,
     base: Url,
     credential: String,
+    /// Percent-encoded.
+    author: String,
 }
 
 impl Client {
@@ -59,7 +61,12 @@ impl Client {
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .build()?;
-        Ok(Self { http, base, credential: credential.trim().to_owned() })
+        Ok(Self { http, base, credential: credential.trim().to_owned(), author: String::new() })
+    }
+
+    /// Has its plans and orders recorded under this name.
+    pub fn with_author(self, author: &str) -> Self {
+        Self { author: author.bytes().map(|byte| format!("%{byte:02X}")).collect(), ..self }
     }
 
     /// Opens the node's web console. The credential is in the fragment, which is never sent.
@@ -328,7 +335,10 @@ impl Client {
     fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.base.clone();
         url.path_segments_mut().expect("an http URL has a path").extend(path);
-        self.http.request(method, url).bearer_auth(&self.credential)
+        self.http
+            .request(method, url)
+            .bearer_auth(&self.credential)
+            .header(headers::AUTHOR, &self.author)
     }
 }
 

@@ -33,7 +33,7 @@ pub mod limits {
     pub const WAIT_MS: u64 = 60_000;
 }
 
-/// The headers that describe a dataset on its way.
+/// The headers that describe a dataset on its way, or a call.
 pub mod headers {
     pub const HASH: &str = "corvid-hash";
     /// A [`State`](crate::State).
@@ -47,4 +47,6 @@ pub mod headers {
     pub const WITHDRAWN: &str = "corvid-withdrawn";
     /// Of a put that is sent in chunks: the least that it will take, in bytes.
     pub const LEAST_SIZE: &str = "corvid-least-size";
+    /// Of a plan or an order: who gives it, percent-encoded.
+    pub const AUTHOR: &str = "corvid-author";
 }

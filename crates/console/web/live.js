@@ -51,6 +51,7 @@ export class LiveNode {
     if (!/^[!-~]+$/.test(credential)) throw new Problem({ code: "unauthorized", message: "" });
     const headers = {
       authorization: `Bearer ${credential}`,
+      "corvid-author": "the console",
       ...(type && { "content-type": type }),
     };
     const params = new URLSearchParams(Object.entries(query).filter(([, value]) => value));

@@ -185,3 +185,20 @@ pub struct TakenOver {
     /// The plan's id.
     pub plan: String,
 }
+
+/// Something that a client did to a plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Deed {
+    /// `submit`, `cancel`, `retry`, `priority`, `deadline`, `withdraw` or `takeover`.
+    pub act: String,
+    /// As the call's header `corvid-author` gave it.
+    pub author: Option<String>,
+    /// The node that took the call.
+    pub node: String,
+    /// Since the mission's start.
+    pub at_s: f64,
+    /// How many an order named.
+    pub tasks: u32,
+    /// For people. Its wording may change.
+    pub text: String,
+}

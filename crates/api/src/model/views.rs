@@ -232,6 +232,9 @@ pub struct PlanStatus {
     pub name: String,
     /// Where it was submitted.
     pub submitters: Vec<String>,
+    /// Its submission and the latest 32 orders about it, oldest first.
+    #[serde(default)]
+    pub deeds: Vec<crate::Deed>,
     /// Where its results go: its submitters, and any node that took it over. The first leads it.
     #[serde(default)]
     pub homes: Vec<Peer>,

@@ -101,6 +101,7 @@ impl Auditor {
         PlanStatus {
             plan: plan.to_string(),
             name: submitted.plan.def().name.clone(),
+            deeds: Vec::new(),
             submitters: vec![self.node_name(submitted.submitter)],
             submitted_s: seconds(submitted.at),
             tasks: submitted.plan.task_count(),

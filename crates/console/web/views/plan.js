@@ -88,7 +88,13 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     ),
     !filtered && measured?.length > 0 && measuredCard(measured, plan.plan),
     taskList(source, tasks, nodes, stuck.names),
+    plan.deeds?.length > 0 && deedsCard(plan.deeds),
   ];
+}
+
+function deedsCard(deeds) {
+  const lines = deeds.map((deed) => h("li", deed.text));
+  return card("Record", "Who submitted it, and the latest orders.", h("ul", lines));
 }
 
 function aboutRepeat({ of, number, every_s }) {

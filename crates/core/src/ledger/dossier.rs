@@ -59,9 +59,10 @@ impl DossierId {
             ShardKey::Packs(series) => Some(Self::Series(series)),
             ShardKey::Release(id) => Some(Self::Release(id)),
             ShardKey::Part(definition, _) => Some(Self::of_plan(definition.plan)),
-            ShardKey::Header(plan) | ShardKey::Takeovers(plan) | ShardKey::Late(plan) => {
-                Some(Self::of_plan(plan))
-            }
+            ShardKey::Header(plan)
+            | ShardKey::Takeovers(plan)
+            | ShardKey::Late(plan)
+            | ShardKey::Deeds(plan) => Some(Self::of_plan(plan)),
             _ => None,
         }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::cards::{Header, Latest, Part, Profile, Troubles, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
+use super::deeds::Deeds;
 use super::definitions::Definition;
 use super::estimates::Estimates;
 use super::handover::Handover;
@@ -242,6 +243,10 @@ shard_kinds! {
     Ranked(list: Shared<Wants>), SMALL_BYTES + list.value.len() * size_of::<NameKey>(), [
         /// The names that a node asks for at one priority.
         Ranked(node: NodeId, priority: u8) => Reach::CarriersAndAround(node), Rank::Ordinary,
+    ];
+    Deeds(deeds: Shared<Deeds>), CELL_BYTES + deeds.most_bytes(), [
+        /// By a plan, or by the id of a standing plan.
+        Deeds(plan: PlanId) if deeds.is_within_limits() => Reach::All, Rank::Ordinary,
     ];
 }
 

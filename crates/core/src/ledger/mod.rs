@@ -9,6 +9,7 @@ pub mod cards;
 pub mod clocks;
 pub mod copies;
 pub mod decrees;
+pub mod deeds;
 pub mod definitions;
 pub mod dossier;
 mod entry;

@@ -153,7 +153,7 @@ impl Node {
                 self.work_mut().estimates_changed();
                 self.set_tempo();
             }
-            ShardKey::Late(_) | ShardKey::Throttles(_) => {}
+            ShardKey::Late(_) | ShardKey::Deeds(_) | ShardKey::Throttles(_) => {}
             ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
             ShardKey::Posts(batch) => self.acceptance_mut().review_posts(batch.plan, batch.tasks()),
             ShardKey::Retired => self.retired_changed(),

@@ -1,5 +1,6 @@
 //! Taking a plan from a planner.
 
+mod deeds;
 mod editions;
 
 use std::collections::BTreeSet;

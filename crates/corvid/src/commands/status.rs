@@ -13,6 +13,8 @@ use crate::planner::output::{self, Table};
 use crate::planner::{Connection, Freshness, outlook};
 
 const HOLDERS_SHOWN: usize = 5;
+/// The latest, besides the first.
+const DEEDS_SHOWN: usize = 5;
 
 /// Show how far one plan, or every plan, has come
 #[derive(clap::Args)]
@@ -161,6 +163,11 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     }
     text.field("results go to", words::list(&status.homes));
     text.field("witnesses", words::list(&status.witnesses));
+    for (place, deed) in status.deeds.iter().enumerate() {
+        if place == 0 || place + DEEDS_SHOWN >= status.deeds.len() {
+            text.field("record", &deed.text);
+        }
+    }
     let mut holders = Vec::from_iter(&status.holders);
     holders.sort_by_key(|holding| Reverse(silence_s(holding)));
     for holding in holders.into_iter().take(HOLDERS_SHOWN) {

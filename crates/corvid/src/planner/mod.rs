@@ -34,6 +34,9 @@ pub struct Connection {
     /// The file that holds the credential [default: the node's own, or with --api $CORVID_CREDENTIAL]
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
+    /// The name under which plans and orders are recorded [default: $CORVID_AUTHOR, or $USER]
+    #[arg(long, value_name = "NAME")]
+    author: Option<String>,
     /// Print the answer, or the error, as JSON
     #[arg(long)]
     pub json: bool,
@@ -108,7 +111,10 @@ impl Connection {
         let credential = fs::read_to_string(credential)
             .with_context(|| format!("cannot read the credential {}", credential.display()))
             .or_bad_input()?;
-        Client::new(address, &credential).or_bad_input()
+        let author = self.author.clone().or(variable("CORVID_AUTHOR")).or(variable("USER"));
+        Ok(Client::new(address, &credential)
+            .or_bad_input()?
+            .with_author(&author.unwrap_or_default()))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Plans that react to what has come, and to what was found.
 
+mod authors;
 mod editions;
 mod findings;
 mod gates;

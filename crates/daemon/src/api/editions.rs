@@ -8,6 +8,7 @@ use corvid_api::{Code, Edition, Editions, GetQuery, NameQuery, View, words};
 use corvid_core::io::Reply;
 use corvid_core::node::inspect::{EditionReport, Inspector, Stage};
 
+use super::authors::Author;
 use super::extract::{self, Query};
 use super::refusal::{Result, invalid, refuse};
 use super::view::{self, Answer};
@@ -28,6 +29,7 @@ pub async fn editions(State(api): State<Api>, Query(query): Query<NameQuery>) ->
 #[utoipa::path(post, path = "/v1/editions", params(NameQuery), responses((status = 200, body = Edition)))]
 pub async fn make_edition(
     State(api): State<Api>,
+    author: Author,
     Query(NameQuery { name, .. }): Query<NameQuery>,
 ) -> Result<Json<Edition>> {
     let query = NameQuery { name: name.clone(), stale: true };
@@ -37,8 +39,13 @@ pub async fn make_edition(
     });
     let task = task.await??;
     let tasks = Vec::from_iter(std::iter::once(task.index..task.index + 1));
-    let made =
-        api.handle.change(move |node, now| node.make_edition(now, task.plan, &tasks)).await??;
+    let made = api
+        .handle
+        .change(move |node, now| {
+            node.make_edition(now, task.plan, &tasks)
+                .inspect(|reply| author.sign_new_plan(node, reply))
+        })
+        .await??;
     let Reply::Submitted { plan, .. } = made else {
         unreachable!("an edition is answered with its plan");
     };

@@ -4,7 +4,9 @@ use axum::Json;
 use axum::extract::State;
 use corvid_api::{OrderQuery, TakenOver};
 use corvid_core::io::Command;
+use corvid_core::ledger::deeds::Act;
 
+use super::authors::Author;
 use super::extract::Query;
 use super::refusal::Result;
 use super::{Api, repeats, view};
@@ -17,6 +19,7 @@ use super::{Api, repeats, view};
 #[utoipa::path(post, path = "/v1/takeovers", params(OrderQuery), responses((status = 200, body = TakenOver)))]
 pub async fn take_over(
     State(api): State<Api>,
+    author: Author,
     Query(OrderQuery { plan }): Query<OrderQuery>,
 ) -> Result<Json<TakenOver>> {
     let found = api
@@ -30,6 +33,6 @@ pub async fn take_over(
         })
         .await?;
     let plan = found.0.answer;
-    api.handle.command(Command::TakeOver(plan)).await??;
+    api.on_record(plan, vec![Command::TakeOver(plan)], vec![author.of_plan(Act::TakeOver)]).await?;
     Ok(Json(TakenOver { plan: plan.to_string() }))
 }

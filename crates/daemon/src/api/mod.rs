@@ -4,6 +4,7 @@
 mod archive;
 mod ask;
 mod auth;
+mod authors;
 mod console;
 mod datasets;
 mod decrees;

@@ -15,6 +15,7 @@ use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{Inspector, Stage};
 use corvid_core::plan::{MAX_PRIORITY, Plan, check_name};
 
+use super::authors::Author;
 use super::extract::{self, Posted, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::{Api, view};
@@ -34,6 +35,7 @@ const BATCHES_A_TURN: u32 = 32;
 )]
 pub async fn order(
     State(api): State<Api>,
+    author: Author,
     Query(query): Query<OrderQuery>,
     Posted(request): Posted<model::Order>,
 ) -> Result<Json<Ordered>> {
@@ -43,8 +45,10 @@ pub async fn order(
         }
         action => (check(action)?, None),
     };
-    let all = [order.clone()].into_iter().chain(second.clone()).collect();
-    if let Some(ordered) = api.order_repeats(&query.plan, &request.tasks, all).await? {
+    let all = Vec::from_iter([order.clone()].into_iter().chain(second.clone()));
+    if let Some(ordered) =
+        api.order_repeats(&query.plan, &request.tasks, all.clone(), &author).await?
+    {
         return Ok(Json(ordered));
     }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
@@ -74,14 +78,12 @@ pub async fn order(
     // On a task of its own, so that a client which hangs up leaves no half of an order.
     let giving = tokio::spawn(async move {
         let _turn = api.ordering.lock().await;
+        let mut deeds = author.of_orders(&all, &tasks);
         if let Some(second) = second {
             // A start can finish only one order that was begun, so these two share one commit.
             let both =
                 [order, second].map(|order| Command::Order { plan, tasks: tasks.clone(), order });
-            let given = api.handle.change(move |node, now| {
-                both.into_iter().try_for_each(|command| node.command(now, command).map(drop))
-            });
-            return Ok(given.await??);
+            return api.on_record(plan, both.into(), deeds).await.map(drop);
         }
         let part = |tasks| Command::Order { plan, tasks, order: order.clone() };
         let mut commands = Vec::from_iter(slices(plan, tasks.clone()).into_iter().map(part));
@@ -90,7 +92,7 @@ pub async fn order(
             commands.push(Command::EndOrder);
         }
         for command in commands {
-            api.handle.command(command).await??;
+            api.on_record(plan, vec![command], std::mem::take(&mut deeds)).await?;
         }
         Ok::<_, Refused>(())
     });
@@ -108,6 +110,7 @@ pub async fn order(
 )]
 pub async fn redo(
     State(api): State<Api>,
+    author: Author,
     Query(query): Query<OrderQuery>,
     Posted(Redo { tasks, name, reading }): Posted<Redo>,
 ) -> Result<Json<Submitted>> {
@@ -145,7 +148,7 @@ pub async fn redo(
             new.name(stuck.start)
         )));
     }
-    api.submit(Arc::into_inner(new).expect("the study has dropped its state")).await
+    api.submit(Arc::into_inner(new).expect("the study has dropped its state"), author).await
 }
 
 /// Cuts sorted ranges into groups that each lie within [`BATCHES_A_TURN`] batches.

@@ -94,6 +94,11 @@ fn plan_status(
     PlanStatus {
         plan: plan.id.to_string(),
         name: header.name.clone(),
+        deeds: plan
+            .deeds
+            .iter()
+            .map(|it| super::authors::describe(it, peers.peer(it.node).node, as_of.mission_s))
+            .collect(),
         submitters: plan.submitters.iter().map(|&node| peers.peer(node).node).collect(),
         homes: plan.homes.iter().map(|&home| peers.peer(home)).collect(),
         submitted_s: view::seconds(header.submitted),

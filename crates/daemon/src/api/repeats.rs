@@ -6,6 +6,7 @@ use corvid_api::{Ordered, Selection, words};
 use corvid_core::io::{Command, Order, Reply};
 use corvid_core::node::inspect::{Inspector, NamedRepeats};
 
+use super::authors::Author;
 use super::refusal::{Result, invalid};
 use super::{Api, orders};
 
@@ -51,6 +52,7 @@ impl Api {
         name: &str,
         selection: &Selection,
         orders: Vec<Order>,
+        author: &Author,
     ) -> Result<Option<Ordered>> {
         let (key, selection, fleet) =
             (name.to_owned(), selection.clone(), self.handle.fleet().clone());
@@ -66,12 +68,14 @@ impl Api {
         });
         let Some((plan, standing, numbers, tasks)) = chosen.await?.answer? else { return Ok(None) };
         let count = tasks.iter().map(|tasks| tasks.len() as u32).sum();
+        let mut deeds = author.of_orders(&orders, &tasks);
+        deeds.iter_mut().for_each(|deed| deed.repeats = Some([*numbers.start(), *numbers.end()]));
         let command = Command::OrderRepeats { plan, numbers, tasks, orders };
         let spell = |numbers: RangeInclusive<u32>| match numbers.into_inner() {
             (first, last) if first == last => format!("{standing}-{first}"),
             (first, last) => format!("{standing}-{first}..{last}"),
         };
-        let left_out = match self.handle.command(command).await?? {
+        let left_out = match self.on_record(plan, vec![command], deeds).await? {
             Reply::LeftOut(missed) => missed.into_iter().map(spell).collect(),
             _ => Vec::new(),
         };

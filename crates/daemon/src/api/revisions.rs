@@ -9,6 +9,7 @@ use corvid_api::{
 use corvid_core::node::inspect::{Inspector, Kin};
 use corvid_core::plan::{self, Fork, Plan};
 
+use super::authors::Author;
 use super::extract::{self, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::view::{self, Answer};
@@ -25,10 +26,11 @@ use super::{Api, plans};
 )]
 pub async fn revise(
     State(api): State<Api>,
+    author: Author,
     Query(query): Query<ReviseQuery>,
     body: Body,
 ) -> Result<Json<Revised>> {
-    take_file(api, query, body, false).await
+    take_file(api, query, body, Some(author)).await
 }
 
 /// Tell what a corrected file would run, and change nothing
@@ -42,14 +44,15 @@ pub async fn preview_revision(
     Query(query): Query<ReviseQuery>,
     body: Body,
 ) -> Result<Json<Revised>> {
-    take_file(api, query, body, true).await
+    take_file(api, query, body, None).await
 }
 
+/// Without an author, it submits nothing.
 async fn take_file(
     api: Api,
     ReviseQuery { plan, file }: ReviseQuery,
     body: Body,
-    dry_run: bool,
+    author: Option<Author>,
 ) -> Result<Json<Revised>> {
     let _room = api.bulk_turn().await;
     let (file, _) = api.read_plan(file, body).await?;
@@ -60,8 +63,8 @@ async fn take_file(
     let plan::Revised { plan, kept, to_run, dropped, followers, mut warnings } =
         drafted.map_err(invalid)?;
     let mut revision = None;
-    if let Some(plan) = plan.filter(|_| !dry_run) {
-        warnings.append(&mut revision.insert(api.submit(plan).await?.0).warnings);
+    if let Some((plan, author)) = plan.zip(author) {
+        warnings.append(&mut revision.insert(api.submit(plan, author).await?.0).warnings);
     }
     let mut text = format!("{kept} kept, {to_run} to run");
     if !followers.is_empty() {

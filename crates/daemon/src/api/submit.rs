@@ -12,6 +12,7 @@ use corvid_formats::{Source, explain_output, parse_compact_plan};
 use tokio::sync::SemaphorePermit;
 
 use super::Api;
+use super::authors::Author;
 use super::extract::{self, Query};
 use super::refusal::{Refused, Result, invalid};
 use crate::handle::on_disk;
@@ -30,12 +31,13 @@ const BYTES_A_TASK: u64 = 1 << 10;
 )]
 pub async fn submit(
     State(api): State<Api>,
+    author: Author,
     Query(SubmitQuery { file }): Query<SubmitQuery>,
     body: Body,
 ) -> Result<Json<Submitted>> {
     let _turn = api.plan_turn(body.size_hint().upper()).await;
     let (plan, source) = api.read_plan(file, body).await?;
-    api.submit_from(plan, Some(source)).await
+    api.submit_from(plan, Some(source), author).await
 }
 
 /// Check a plan without submitting it
@@ -134,15 +136,22 @@ impl Api {
     }
 
     /// The plan must be checked and compact.
-    pub async fn submit(&self, plan: Plan) -> Result<Json<Submitted>> {
-        self.submit_from(plan, None).await
+    pub async fn submit(&self, plan: Plan, author: Author) -> Result<Json<Submitted>> {
+        self.submit_from(plan, None, author).await
     }
 
-    async fn submit_from(&self, plan: Plan, source: Option<Source>) -> Result<Json<Submitted>> {
+    async fn submit_from(
+        &self,
+        plan: Plan,
+        source: Option<Source>,
+        author: Author,
+    ) -> Result<Json<Submitted>> {
         let (name, absences) = (plan.def().name.clone(), self.absences(&plan));
         let submission = self.prepare(plan).await?;
-        let submit = |node: &mut Node, now| {
-            node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
+        let submit = move |node: &mut Node, now| {
+            let reply = node.submit_checked(now, submission)?;
+            author.sign_new_plan(node, &reply);
+            Ok((reply, node.shortage_ahead()))
         };
         let (reply, shortage) = match self.handle.change(submit).await? {
             Ok(taken) => taken,

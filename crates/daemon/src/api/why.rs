@@ -84,13 +84,15 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_)).then_some(cause)
             })
             .map_or(String::new(), |cause| format!("; {cause}"));
+        let author = task.as_ref().filter(|_| successors.is_empty());
+        let author = author.and_then(|task| super::authors::remark(node, task)).unwrap_or_default();
         let editions = waiting.map_or(String::new(), |_| super::editions::remark(node, &name));
         let gate = task.as_ref().filter(|_| waiting.is_some()).and_then(|task| gate(node, task));
         let gate = gate.map_or(String::new(), |(input, condition)| {
             format!("; its program starts only if {input} finds that {condition}")
         });
         Ok(Why {
-            sentence: format!("{name} {predicate}{absence}{gate}{editions}{pins}."),
+            sentence: format!("{name} {predicate}{author}{absence}{gate}{editions}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             outputs,

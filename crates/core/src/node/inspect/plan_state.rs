@@ -9,6 +9,7 @@ use super::stage::{Case, Chances, Stage, standing_runs};
 use super::{Inspector, Taint};
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::Order;
+use crate::ledger::deeds::Deed;
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::{TaskCell, is_result};
@@ -30,6 +31,8 @@ pub struct PlanState {
     /// Too many of them are retired for any more of its tasks to become final.
     pub has_lost_witnesses: bool,
     pub submitters: Vec<NodeId>,
+    /// Oldest first. They are looked up with the definition.
+    pub deeds: Vec<Deed>,
     /// The acting one first.
     pub homes: Vec<NodeId>,
     /// It can come later than the header.
@@ -153,6 +156,7 @@ impl Inspector<'_> {
             voters: Vec::new(),
             has_lost_witnesses: false,
             submitters: Vec::new(),
+            deeds: Vec::new(),
             homes: Vec::new(),
             definition: Some(plan),
             untimed_late: 0,
@@ -220,6 +224,7 @@ impl Inspector<'_> {
             voters,
             has_lost_witnesses: self.has_lost_witnesses(id),
             submitters,
+            deeds: Vec::new(),
             homes,
             definition: None,
             untimed_late: ledger.untimed_late_tasks(id),
@@ -238,7 +243,7 @@ impl Inspector<'_> {
         let is_distant =
             state.batches.is_empty() && is_scoped(&self.node.cx.fleet, &self.node.cx.limits);
         let definition = if is_distant { None } else { self.plan(state.id).cloned() };
-        PlanState { definition, ..state }
+        PlanState { deeds: self.node.deeds(state.id, definition.as_deref()), definition, ..state }
     }
 }
 

@@ -1,0 +1,43 @@
+//! Who submitted a plan, and who gave each order.
+
+use super::{block, fleet};
+use crate::support::Basin;
+
+#[test]
+fn every_node_can_tell_who_cancelled_a_task_also_after_a_restart() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.write(
+        "p.toml",
+        format!("name = 'p'\n{}", block("t/{1..3}", "true", "inputs = ['raw/none']")),
+    );
+    basin.run("l1", "submit p.toml --author Zoë").exits(0);
+    basin.run("l1", "submit p.toml --author again").exits(0);
+    basin.until("r1", "cancel p t/1 --author geology", |ran| ran.code == 0);
+    basin.run("l1", "cancel p t/2 --author weather").exits(0);
+    basin.until("r2", "status p", |ran| ran.mentions("geology") && ran.mentions("weather"));
+    basin.isolate("r2");
+    basin.restart("r2");
+    let status = basin.until("r2", "status p --stale", |ran| ran.code == 0);
+    assert!(!status.says("submitted by Zoë on l1").mentions("again"));
+    basin.run("r2", "why t/1 --stale").says("it was cancelled by geology on r1");
+    basin.run("r2", "why t/2 --stale").says("it was cancelled by weather on l1");
+    basin
+        .run("l1", &format!("retry p --author {}", "x".repeat(65)))
+        .exits(2)
+        .says("at most 64 bytes");
+}
+
+#[test]
+fn a_repeat_has_its_standing_plans_author_and_the_orders_that_name_it() {
+    let basin = Basin::with(&fleet(1, 2));
+    let tasks = block("t/{sol}", "true", "inputs = ['raw/none']");
+    basin
+        .write("p.toml", format!("name = 'p'\nrepeat = {{ every = '1 sol', first = 1 }}\n{tasks}"));
+    basin.run("l1", "submit p.toml --author geology").exits(0);
+    basin.run("l1", "amend p-2.. --priority 8 --author weather").exits(0);
+    basin
+        .run("l1", "status p-2")
+        .says("submitted by geology")
+        .says("1 task given priority 8 by weather");
+    assert!(!basin.run("l1", "status p-1").says("submitted by geology").mentions("weather"));
+}

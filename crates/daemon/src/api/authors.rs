@@ -1,0 +1,111 @@
+//! Who a call says that it comes from. It is taken at its word: the credential decides what it may do.
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use corvid_api::{headers, words};
+use corvid_core::ids::PlanId;
+use corvid_core::io::{Command, Order, Refusal, Reply};
+use corvid_core::ledger::deeds::{Act, Deed, MAX_AUTHOR_BYTES};
+use corvid_core::node::inspect::{Inspector, TaskReport};
+use corvid_formats::values::show_duration;
+use percent_encoding::percent_decode;
+
+use super::refusal::{Refused, Result, invalid};
+use super::{Api, view};
+
+/// Empty if the call names nobody.
+pub struct Author(String);
+
+impl<S: Sync> FromRequestParts<S> for Author {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let given = parts.headers.get(headers::AUTHOR).map_or(&[][..], |value| value.as_bytes());
+        match percent_decode(given).decode_utf8() {
+            Ok(name) if name.len() <= MAX_AUTHOR_BYTES && !name.contains(char::is_control) => {
+                Ok(Self(name.trim().into()))
+            }
+            _ => {
+                Err(invalid(format!("an author is at most {MAX_AUTHOR_BYTES} bytes of plain text")))
+            }
+        }
+    }
+}
+
+impl Author {
+    pub fn of_plan(&self, act: Act) -> Deed {
+        Deed::new(&self.0, act, &[])
+    }
+
+    pub fn sign_new_plan(&self, node: &mut corvid_core::Node, reply: &Reply) {
+        if let Reply::Submitted { plan, known_before: false, .. } = *reply {
+            node.note_deed(plan, self.of_plan(Act::Submit));
+        }
+    }
+
+    pub fn of_orders(&self, orders: &[Order], tasks: &[std::ops::Range<u32>]) -> Vec<Deed> {
+        orders.iter().map(|order| Deed::new(&self.0, Act::of(order), tasks)).collect()
+    }
+}
+
+impl Api {
+    /// Gives the commands and records the deeds in one commit. The reply is the last command's.
+    pub async fn on_record(
+        &self,
+        plan: PlanId,
+        commands: Vec<Command>,
+        deeds: Vec<Deed>,
+    ) -> Result<Reply> {
+        let given = self.handle.change(move |node, now| {
+            let mut reply = Reply::Done;
+            for command in commands {
+                reply = node.command(now, command)?;
+            }
+            deeds.into_iter().for_each(|deed| node.note_deed(plan, deed));
+            Ok::<_, Refusal>(reply)
+        });
+        Ok(given.await??)
+    }
+}
+
+fn by_whom(deed: &Deed, node: &str, now_s: f64) -> String {
+    let author =
+        if deed.author.is_empty() { String::new() } else { format!("by {} ", deed.author) };
+    format!("{author}on {node}, {} ago", words::span((now_s - view::seconds(deed.at)).max(0.0)))
+}
+
+pub fn describe(deed: &Deed, node: String, now_s: f64) -> corvid_api::Deed {
+    let tasks = words::count(deed.count, "task");
+    let (act, what) = match deed.act {
+        Act::Submit => ("submit", "submitted".into()),
+        Act::TakeOver => ("takeover", "taken over".into()),
+        Act::Cancel => ("cancel", format!("{tasks} cancelled")),
+        Act::Retry => ("retry", format!("{tasks} retried")),
+        Act::Withdraw => ("withdraw", format!("{tasks} withdrawn")),
+        Act::Priority(priority) => ("priority", format!("{tasks} given priority {priority}")),
+        Act::Deadline(span) => {
+            ("deadline", format!("{tasks} given the deadline {}", show_duration(span)))
+        }
+    };
+    corvid_api::Deed {
+        text: format!("{what} {}", by_whom(deed, &node, now_s)),
+        act: act.into(),
+        author: Some(deed.author.clone()).filter(|author| !author.is_empty()),
+        node,
+        at_s: view::seconds(deed.at),
+        tasks: deed.count,
+    }
+}
+
+/// What `why` adds for a task that somebody has stopped or withdrawn. In doubt it names nobody.
+pub fn remark(node: &Inspector, task: &TaskReport) -> Option<String> {
+    let (act, what) = match node.withdrawal(task.id) {
+        Some((origin, _)) if origin == task.id => (Act::Withdraw, "withdrawn"),
+        _ if task.cancelled => (Act::Cancel, "cancelled"),
+        _ => return None,
+    };
+    let deeds = node.plan_state(task.id.plan)?.deeds;
+    let last = deeds.iter().rfind(|deed| deed.act == act && deed.may_be_about(task.id.index))?;
+    let whom = by_whom(last, &view::node_name(node, last.node), view::seconds(node.mission_time()));
+    last.is_exact().then(|| format!("; it was {what} {whom}"))
+}
