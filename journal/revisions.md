@@ -32,6 +32,18 @@ Finished plans lie on disk, indexed by their own names and the prefixes of their
 finds what replaces a name. A revision that only adds names needs the first, which is why revisions are numbered. No index of finished plans has
 their inputs, so the search for readers goes through the open plans and those from a week before the revised one on.
 
+## What a tester found
+
+A model that had not written the code found these within half an hour. The acceptance scenario had passed, since its programs ignored their inputs' names.
+
+| wrong guess | what happened | now |
+| --- | --- | --- |
+| A tag is only a name | Input files are named after their datasets. A gather of `*.csv` left the revised input out, and was accepted | A derived plan lists the tags that it added, and its programs see none. Cutting off whatever looks like a tag would also cut a planner's `model@0123abcd` |
+| The task that nothing replaces is up to date | A reader that was submitted in a cut, or retried later, is built on the old input | `--latest` refuses it, looking up to 8 plans upstream |
+| A new task needs a tag too | Its plain name stayed free, so another plan or a put could take it | It has its plain name |
+| What replaces a name makes one like it | Not if it drops the task. Dropping and adding it again looked like a fork | The plan's numbered revisions are asked too |
+| An accepted result can be kept | It may have been released and deleted | It is made again if a changed task reads it |
+
 ## Not built
 
 A revision of a standing plan changes one repeat, and not the template of later ones.

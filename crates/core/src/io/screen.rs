@@ -1,5 +1,7 @@
 //! What a driver settles before it starts a job's program, and how it reads findings for the node.
 
+use std::collections::BTreeSet;
+
 use crate::ids::TaskId;
 use crate::pack::Extent;
 use crate::plan::{Gate, Rating};
@@ -24,6 +26,8 @@ pub struct Screen {
     pub rating: Option<(Finding, Rating)>,
     /// What to do if one of the job's `files` is missing, other than fail.
     pub missing: Option<Missing>,
+    /// Those of an edition or revision, which its program must not see.
+    pub tags: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +47,15 @@ pub struct Question {
 }
 
 impl super::Job {
+    /// Gives the job and its inputs the names that the planner wrote.
+    pub fn take_off(&mut self, tags: &BTreeSet<String>) {
+        for name in self.inputs.iter_mut().map(|(name, _)| name).chain([&mut self.name]) {
+            while let Some(at) = name.rfind('@').filter(|&at| tags.contains(&name[at..])) {
+                name.truncate(at);
+            }
+        }
+    }
+
     /// Takes away the inputs at these places.
     pub fn leave_out(&mut self, is_gone: impl Fn(usize, &Extent) -> bool) {
         let mut files = std::mem::take(&mut self.files);

@@ -27,6 +27,11 @@ pub enum Series {
 }
 
 impl Series {
+    /// False only if no revision has this name.
+    pub fn may_be_revision(name: &str) -> bool {
+        name.contains("@r")
+    }
+
     pub fn name(self, source: &str, number: u32) -> String {
         let ending = match self {
             Self::Editions => format!("@e{number}"),

@@ -40,6 +40,8 @@ pub struct Edition {
     pub as_of: Millis,
     /// Follows each task's name in the other plan, to give its name in this one.
     pub tag: String,
+    /// Those that the names have already, if the other plan is a revision.
+    pub source_tags: BTreeSet<String>,
 }
 
 /// How an input stands when an edition is made.
@@ -170,7 +172,9 @@ impl Plan {
         }
         let Occasion { of, number, as_of, .. } = occasion;
         let keys = self.def.home().map(PlanKey::Home).into_iter();
-        let keys = keys.chain([PlanKey::Edition(Edition { of, as_of, tag })]).collect();
+        let keys = keys
+            .chain([PlanKey::Edition(Edition { of, as_of, tag, source_tags: self.tags() })])
+            .collect();
         let name = Series::Editions.name(&self.def.name, number);
         draft.with_keys(keys).into_compact(name, self.def.witnesses.clone(), fleet)
     }

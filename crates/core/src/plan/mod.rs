@@ -62,7 +62,7 @@ pub(crate) use self::prefixes::Prefixes;
 pub use self::reads::{Makers, Reads};
 pub(crate) use self::register::Register;
 pub use self::repeat::{Repeat, StandingId, TimeOfDay};
-pub use self::revisions::{Fork, Health, Relative, Revised, Revision, Version, Versions};
+pub use self::revisions::{Fork, Health, Outdated, Relative, Revised, Revision, Version, Versions};
 use self::rows::Rows;
 use self::table::Table;
 pub use self::template::{Each, Template, TemplateError, expand};

@@ -6,7 +6,7 @@
 
 mod drafting;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
@@ -15,28 +15,52 @@ use serde::{Deserialize, Serialize};
 pub use self::drafting::Revised;
 use super::{Plan, PlanDef, PlanKey};
 use crate::ids::{NodeId, PlanId, TaskId};
+use crate::time::Millis;
 
 /// What makes a plan a revision of another.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision {
     /// The plan as it was first submitted.
     pub of: PlanId,
-    /// Follows each task's plain name.
+    /// Follows each task's plain name, unless that name is new.
     pub tag: String,
+    /// Those of other revisions, which it has added to the names of its inputs.
+    pub input_tags: BTreeSet<String>,
     /// So many of its first tasks are from the file. The rest are other plans' that were built on them.
     pub own: u32,
     /// The tasks that it does again, or that the file no longer has, as the start and end of each run.
     pub replaces: Vec<(PlanId, Vec<[u32; 2]>)>,
 }
 
+/// Why no one result stands for a name.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "{plain} was revised on nodes that could not talk, as {}; revise its plan once more to join them",
-    names.join(" and ")
-)]
 pub struct Fork {
     pub plain: String,
+    /// Empty if a revision has dropped its task.
     pub names: Vec<String>,
+}
+
+impl std::fmt::Display for Fork {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let (plain, names) = (&self.plain, self.names.join(" and "));
+        if names.is_empty() {
+            return write!(f, "{plain} was dropped by a revision of its plan");
+        }
+        write!(
+            f,
+            "{plain} was revised on nodes that could not talk, as {names}; revise its plan once more to join them"
+        )
+    }
+}
+
+/// A task that no revision has replaced, though one has replaced its input.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{reader} is built on {input}, which a revision has replaced; revise the plan of {reader} with its file"
+)]
+pub struct Outdated {
+    pub reader: String,
+    pub input: String,
 }
 
 /// How a task stands, as far as a revision cares.
@@ -45,6 +69,8 @@ pub enum Health {
     Open,
     /// It has a result, or is skipped.
     Done,
+    /// Its result is released, and not here.
+    Gone,
     /// It has failed, or is flagged or withdrawn.
     Broken,
     Cancelled,
@@ -58,6 +84,8 @@ pub struct Relative {
     pub has_begun: bool,
     /// It has gaps where this node does not follow the tasks.
     pub health: RangeMap<u32, Health>,
+    /// The priorities and deadlines that planners have given its tasks since.
+    pub amended: RangeMap<u32, (Option<u8>, Option<Millis>)>,
 }
 
 /// One task that makes a plain name.
@@ -88,6 +116,13 @@ impl Plan {
         self.def.revision().map_or("", |revision| &revision.tag)
     }
 
+    /// Every tag that was added to the names which its planner wrote.
+    pub fn tags(&self) -> BTreeSet<String> {
+        let revised = self.def.revision().map(|it| (&it.tag, &it.input_tags));
+        let tags = revised.or(self.def.edition().map(|it| (&it.tag, &it.source_tags)));
+        tags.into_iter().flat_map(|(own, others)| others.iter().chain([own])).cloned().collect()
+    }
+
     /// The task's name as its planner wrote it.
     pub fn plain_name(&self, task: u32) -> String {
         let name = self.name(task);
@@ -111,8 +146,13 @@ impl<'p> Versions<'p> {
 
     fn all(&self, plain: &str) -> Vec<Version<'p>> {
         let version = |&(id, plan): &(PlanId, &'p Plan)| {
-            let name = [plain, plan.revision_tag()].concat();
-            Some(Version { task: TaskId { plan: id, index: plan.producer(&name)? }, name, plan })
+            let found = |name: String| Some((plan.producer(&name)?, name));
+            let added = || plan.def.revision().and_then(|_| found(plain.into()));
+            let (index, name) = found([plain, plan.revision_tag()].concat()).or_else(added)?;
+            // A name with this plan's own tag is a version, and has none of its own.
+            let is_plain =
+                name != plain || plan.def.revision().is_none_or(|it| !plain.ends_with(&it.tag));
+            is_plain.then_some(Version { task: TaskId { plan: id, index }, name, plan })
         };
         self.plans.iter().filter_map(version).collect()
     }
@@ -137,6 +177,41 @@ impl<'p> Versions<'p> {
             });
         }
         Ok(live.pop())
+    }
+
+    /// The dataset that now stands for the name.
+    pub fn current(&self, plain: &str) -> Result<String, Fork> {
+        match self.latest(plain)? {
+            Some(version) => Ok(version.name),
+            None if self.all(plain).is_empty() => Ok(plain.into()),
+            None => Err(Fork { plain: plain.into(), names: Vec::new() }),
+        }
+    }
+
+    /// Refuses tasks that are built, at any depth, on one that is replaced.
+    pub fn check(&self, tasks: impl Iterator<Item = TaskId>) -> Result<(), Outdated> {
+        let mut open = Vec::from_iter(tasks.take_while(|_| !self.replaced.is_empty()));
+        let mut seen = rustc_hash::FxHashSet::from_iter(open.iter().copied());
+        let plans =
+            BTreeMap::from_iter(self.plans.iter().map(|&(id, plan)| (id, (plan, plan.tags()))));
+        while let Some(task) = open.pop() {
+            let Some((plan, tags)) = plans.get(&task.plan) else { continue };
+            for input in plan.inputs(task.index) {
+                for &(id, maker) in &self.plans {
+                    let Some(index) = maker.producer(&input) else { continue };
+                    let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
+                    // A planner may name one version on purpose.
+                    if !tag.is_empty() && input.ends_with(tag) && !tags.contains(tag) {
+                        continue;
+                    } else if self.replaced.contains(&source) {
+                        return Err(Outdated { reader: plan.plain_name(task.index), input });
+                    } else if seen.insert(source) {
+                        open.push(source);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The plain names that the plan's file has had at any time, those of the first in their order.

@@ -154,3 +154,82 @@ fn a_file_may_neither_strand_a_reader_nor_take_another_plans_name() {
     let refusal = revise(&mut bench, 0, ids[0], file).unwrap_err();
     assert!(refusal.contains("mosaic/1 reads mesh/9"), "{refusal}");
 }
+
+fn small(name: &str, tasks: &[(&str, &str, &[&str])]) -> PlanDef {
+    let task = |&(name, argument, inputs): &(&str, &str, &[&str])| BlockDef {
+        name: name.into(),
+        args: vec![argument.into()],
+        ..block("", 1, inputs, false)
+    };
+    PlanDef { name: name.into(), ..plan(0..4, tasks.iter().map(task).collect()) }
+}
+
+#[test]
+fn a_reader_that_the_revision_did_not_know_is_told_to_be_outdated_at_any_depth() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &small("p", &[("a", "old", &[])]));
+    revise(&mut bench, 0, p, small("p", &[("a", "new", &[])])).unwrap();
+    let reader = small("q", &[("b", "", &["a"])]);
+    let q = bench.submit(0, &reader);
+    let r = bench.submit(0, &small("r", &[("c", "", &["b"])]));
+    let check = |bench: &Bench| {
+        let task = latest(bench, r)[0].task;
+        bench.hosts[0].node.inspect(0).ancestry([task.plan].into_iter()).check([task].into_iter())
+    };
+    assert_eq!(check(&bench).unwrap_err().reader, "b");
+    assert_eq!(revise(&mut bench, 0, q, reader), Ok([0, 2, 0]));
+    assert_eq!(check(&bench), Ok(()));
+}
+
+#[test]
+fn a_name_can_be_dropped_and_added_again_and_a_new_one_is_bound_as_in_any_plan() {
+    let mut bench = Bench::new();
+    let file = |word| small("p", &[("a", word, &[]), ("b", "", &["a"])]);
+    let latest = |bench: &Bench, name| bench.hosts[0].node.inspect(0).latest(name);
+    let p = bench.submit(0, &file("1"));
+    revise(&mut bench, 0, p, file("2")).unwrap();
+    revise(&mut bench, 0, p, small("p", &[("a", "3", &[]), ("x", "", &[])])).unwrap();
+    assert!(latest(&bench, "b").unwrap_err().to_string().contains("was dropped"));
+    assert!(bench.command(0, Command::Submit(small("q", &[("x", "", &[])]))).is_err());
+    assert!(bench.try_put(0, "x", "raw").is_err());
+    revise(&mut bench, 0, p, file("3")).unwrap();
+    assert!(latest(&bench, "b").unwrap().starts_with("b@"));
+    let refusal = revise(&mut bench, 0, p, small("other", &[("z", "", &[])])).unwrap_err();
+    assert!(refusal.contains("neither the name of plan p"), "{refusal}");
+}
+
+#[test]
+fn another_plans_task_keeps_its_amendment() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &small("p", &[("a", "old", &[])]));
+    let q = bench.submit(0, &small("q", &[("b", "", &["a"])]));
+    bench.wait(MINUTE);
+    let tasks = std::iter::once(0..1).collect();
+    bench.command(0, Command::Order { plan: q, tasks, order: Order::Priority(9) }).unwrap();
+    revise(&mut bench, 0, p, small("p", &[("a", "new", &[])])).unwrap();
+    let task = latest(&bench, q)[0].task;
+    assert_eq!(
+        bench.hosts[0].node.inspect(0).plan(task.plan).unwrap().block(task.index).priority,
+        9
+    );
+}
+
+#[test]
+fn an_input_that_was_released_and_deleted_is_made_again() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let file = |word| small("p", &[("m/1", "", &[]), ("map", word, &["m/1"])]);
+    let p = bench.submit(0, &file("old"));
+    finish(&mut bench, [p, p]);
+    bench.command(0, Command::Release { prefixes: vec!["m/".into()], names: Vec::new() }).unwrap();
+    assert!(
+        bench.run_until(|it| it.hosts.iter().all(|host| host
+            .node
+            .inspect(0)
+            .copies("m/1")
+            .is_empty()))
+    );
+    assert_eq!(revise(&mut bench, 0, p, file("old")), Ok([2, 0, 0]));
+    assert_eq!(revise(&mut bench, 0, p, file("new")), Ok([0, 2, 0]));
+    finish(&mut bench, [p, p]);
+}

@@ -6,6 +6,7 @@ mod findings;
 mod gates;
 mod outputs;
 mod revisions;
+mod tags;
 
 use corvid_harness::Links;
 

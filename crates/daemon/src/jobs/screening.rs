@@ -27,7 +27,8 @@ pub fn bytes_to_read(job: &Job, screen: &Screen) -> u64 {
 }
 
 pub fn screen(store: &Store, mut job: Job) -> Result<Verdict, JobError> {
-    let Screen { is_empty, gate, rating, missing } = *job.screen.take().unwrap_or_default();
+    let Screen { is_empty, gate, rating, missing, tags } = *job.screen.take().unwrap_or_default();
+    job.take_off(&tags);
     if is_empty {
         return Ok(Verdict::Empty);
     }

@@ -1,11 +1,14 @@
 //! A plan with its revisions, and with the plans that are built on it.
 
+mod ancestry;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeMap;
 
+pub use self::ancestry::Ancestry;
 use super::{Inspector, PlanState, Stage};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
@@ -26,6 +29,7 @@ pub struct Kin {
     pub revisions: Vec<PlanId>,
     next_number: u32,
     states: Vec<PlanState>,
+    gone: Vec<TaskId>,
     witnesses: Vec<NodeId>,
     fleet: Arc<Fleet>,
     now: Millis,
@@ -44,14 +48,15 @@ impl Inspector<'_> {
     /// The dataset that has replaced this one, or else its own name.
     pub fn latest(&self, name: &str) -> Result<String, Fork> {
         let plans = &self.node.plans;
-        let plain = match plans.producer_of(name) {
-            Some(task) => plans[&task.plan].plan.plain_name(task.index),
-            None => name.into(),
+        let Some(task) = plans.has_revisions().then(|| plans.producer_of(name)).flatten() else {
+            return Ok(name.into());
         };
-        let revisions = self.revisions_under([format!("{plain}@").as_bytes()]);
-        let versions =
-            Versions::new(revisions.into_iter().map(|id| (id, &**plans[&id].plan)).collect());
-        Ok(versions.latest(&plain)?.map_or(name.into(), |version| version.name))
+        let plain = plans[&task.plan].plan.plain_name(task.index);
+        let mut ids = BTreeSet::from_iter(self.revisions_under([format!("{plain}@").as_bytes()]));
+        ids.extend(plans.producers(&plain).map(|task| task.plan));
+        // A revision that drops the task makes no such name.
+        ids.extend(Vec::from_iter(ids.iter().flat_map(|&id| self.revisions_beside(id))));
+        Versions::new(ids.into_iter().map(|id| (id, &**plans[&id].plan)).collect()).current(&plain)
     }
 
     /// `plan` may be a revision. With a corrected `file`, it has all that is needed to revise the plan.
@@ -61,8 +66,9 @@ impl Inspector<'_> {
         let (revisions, next_number) = plans.series(first, Series::Revisions);
         let witnesses = self.witnesses_of_redo(self.plan(first)?);
         let mut open = [&revisions[..], &[first]].concat();
-        let mut others = Vec::new();
+        let (mut others, mut gone) = (Vec::new(), Vec::new());
         if let Some(file) = file {
+            gone = self.gone_of(&open);
             open.extend(self.revisions_under(file.inputs_outline().prefixes()));
             open.extend(plans.makers_under(file.outputs_outline().prefixes()));
             others = self.possible_readers(first);
@@ -88,17 +94,37 @@ impl Inspector<'_> {
             revisions,
             next_number,
             states: found.into_iter().filter_map(defined).collect(),
+            gone,
             witnesses,
             fleet: self.node.cx.fleet.clone(),
             now: self.mission_time(),
         })
     }
 
+    /// The revisions of the plan, or of the one that it revises.
+    fn revisions_beside(&self, plan: PlanId) -> Vec<PlanId> {
+        let first = self.plan(plan).and_then(|it| it.def().revision()).map_or(plan, |it| it.of);
+        self.node.plans.series(first, Series::Revisions).0
+    }
+
+    /// The tasks of these plans whose results are released, and not here.
+    fn gone_of(&self, plans: &[PlanId]) -> Vec<TaskId> {
+        let mut gone = Vec::new();
+        for (id, plan) in plans.iter().filter_map(|&id| Some((id, self.plan(id)?))) {
+            let is_gone = |name: String| {
+                self.is_released(&name) && self.copies(&name).iter().all(|it| it.released)
+            };
+            let tasks = (0..plan.task_count()).filter(|&index| is_gone(plan.name(index)));
+            gone.extend(tasks.map(|index| TaskId { plan: id, index }));
+        }
+        gone
+    }
+
     fn revisions_under<'p>(&self, prefixes: impl IntoIterator<Item = &'p [u8]>) -> Vec<PlanId> {
         let plans = &self.node.plans;
         // The name rules out most plans without waking them.
         let is_revision = |id: &PlanId| {
-            let known = plans.get(id).filter(|known| known.header.name.contains('@'));
+            let known = plans.get(id).filter(|known| Series::may_be_revision(&known.header.name));
             known.is_some_and(|known| known.plan.def().revision().is_some())
         };
         plans.makers_under(prefixes).into_iter().filter(is_revision).collect()
@@ -115,7 +141,19 @@ impl Inspector<'_> {
     }
 }
 
-fn health(state: &PlanState) -> RangeMap<u32, Health> {
+fn amendments(state: &PlanState) -> RangeMap<u32, (Option<u8>, Option<Millis>)> {
+    let mut amended = RangeMap::new();
+    for (tasks, cell) in state.cells() {
+        if let Some(orders) = &cell.orders {
+            // Revision 0 is a finding's, which is read again.
+            let priority = orders.priority.filter(|&(revision, _)| revision > 0);
+            amended.insert(tasks, (priority.map(|it| it.1), orders.deadline.map(|it| it.1)));
+        }
+    }
+    amended
+}
+
+fn health(state: &PlanState, gone: &[TaskId]) -> RangeMap<u32, Health> {
     let mut health = RangeMap::new();
     for (tasks, stage) in state.stages(state.all()) {
         match stage {
@@ -128,6 +166,11 @@ fn health(state: &PlanState) -> RangeMap<u32, Health> {
             Stage::Skipped | Stage::Local | Stage::Saved | Stage::Accepted => {
                 health.insert(tasks, Health::Done)
             }
+        }
+    }
+    for task in gone.iter().filter(|task| task.plan == state.id) {
+        if state.stages(task.alone()).any(|(_, stage)| stage == Stage::Accepted) {
+            health.insert(task.alone(), Health::Gone);
         }
     }
     for (tasks, cell) in state.cells() {
@@ -186,7 +229,8 @@ impl Kin {
                 .filter(|&it| self.fleet.contains(it))
                 .collect(),
             has_begun: !plan.def().is_timed() || state.header.submitted <= self.now,
-            health: health(state),
+            health: health(state, &self.gone),
+            amended: amendments(state),
         };
         let repeat = self.repeat_of(file)?;
         let named = &file.def().witnesses;

@@ -14,7 +14,7 @@ use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::ledger::runs::digest_of;
 use crate::node::collapse::OLD;
-use crate::plan::{Outline, Plan, Prefixes};
+use crate::plan::{Outline, Plan, Prefixes, Series};
 use crate::time::Millis;
 use crate::vault::PackSet;
 
@@ -45,6 +45,8 @@ pub struct Directory {
     early: BTreeMap<PlanId, PackSet>,
     /// Whether any task has ever been held back, which is rare.
     pub has_held_back: bool,
+    /// False only if no plan, in memory or filed, is a revision.
+    pub(super) has_revisions: bool,
     pub lending: lending::Lending,
 }
 
@@ -70,6 +72,7 @@ impl Directory {
             undefined,
             early,
             has_held_back,
+            has_revisions: false,
             lending,
         }
     }
@@ -82,6 +85,10 @@ impl Directory {
 
     pub fn contains_key(&self, id: &PlanId) -> bool {
         self.plans.contains_key(id) || self.filed.has(*id)
+    }
+
+    pub fn has_revisions(&self) -> bool {
+        self.has_revisions
     }
 
     pub fn len(&self) -> usize {
@@ -118,6 +125,7 @@ impl Directory {
 
     /// Notes a plan's header, which can come before its definition.
     pub fn announce(&mut self, id: PlanId, name: &str) {
+        self.has_revisions |= Series::may_be_revision(name);
         if self.named.insert((NameKey::of(name), id)) && !self.contains_key(&id) {
             self.undefined.insert(id);
         }

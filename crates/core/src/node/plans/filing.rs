@@ -11,7 +11,7 @@ use crate::ledger::dossier::DossierId;
 use crate::ledger::{BatchId, Header, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::signals::Signal;
-use crate::plan::Register;
+use crate::plan::{Register, Series};
 
 /// A prefix with fewer slashes stands for no names but itself, since later plans are likely to share it.
 const LEAST_SLASHES: usize = 2;
@@ -48,7 +48,7 @@ impl PlansMut<'_> {
                 is_done = false;
                 break;
             }
-            let may_leave = !self.plans.standing.needs(plan);
+            let may_leave = !self.plans.standing.needs(plan) && !self.plans.awaits_edition(plan);
             let quiet = (may_leave && !known.open_batches.is_empty())
                 .then(|| self.cx.ledger.quiet_dossiers(plan, version));
             let stalled = quiet.flatten().and_then(|all| Some((self.stall_of(plan, &all)?, all)));
@@ -116,6 +116,7 @@ impl PlansMut<'_> {
             if number == 0 {
                 let entry = entry_in(note);
                 show(plan, &entry.header);
+                self.plans.directory.has_revisions |= Series::may_be_revision(&entry.header.name);
                 self.note_leases(&entry);
                 self.plans.directory.filed.add(plan, &entry);
                 if let Some((standing, number)) = entry.repeat {

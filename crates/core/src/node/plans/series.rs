@@ -45,6 +45,10 @@ impl Plans {
         self.calendar.insert((at, plan));
     }
 
+    pub fn awaits_edition(&self, plan: PlanId) -> bool {
+        self.calendar.iter().any(|&(_, due)| due == plan)
+    }
+
     pub fn next_review_of_editions(&self) -> Option<Millis> {
         self.calendar.first().map(|&(at, _)| at)
     }

@@ -172,10 +172,20 @@ impl Node {
     ) -> Result<Option<Plan>, PlanError> {
         let (known, node) = (&self.plans[&id], self.inspect(self.cx.now));
         let is_home = known.header.homes.contains(&self.cx.me);
+        // Results on request drain to the landers, and never reach a home that is a rover.
+        let is_on_request =
+            |task: TaskId| self.plans[&task.plan].plan.block(task.index).is_on_request();
+        let stays_away = |name: &str| {
+            !is_home
+                || self.cx.spec().role == Role::Rover
+                    && self.plans.supplier(id, name).is_some_and(is_on_request)
+        };
         let supply = |task, position, name: &str| {
             if known.is_void(task, position) {
                 Supply::Void
-            } else if is_final_here(&node, name) || !is_home && self.is_in_reach(&node, id, name) {
+            } else if is_final_here(&node, name)
+                || stays_away(name) && self.is_in_reach(&node, id, name)
+            {
                 Supply::Here
             } else {
                 Supply::Lacking

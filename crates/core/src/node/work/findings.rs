@@ -51,7 +51,13 @@ pub fn screened(mut job: Job, block: &Block) -> Job {
     job.leave_out(|_, extent| extent.blob.is_empty_result());
     is_empty |= job.inputs.is_empty() && block.shown_inputs() > 0;
     let missing = if block.gather { Missing::IsLeftOut } else { Missing::Empties };
-    let screen = Screen { is_empty, gate, rating, missing: block.is_optional().then_some(missing) };
+    let screen = Screen {
+        is_empty,
+        gate,
+        rating,
+        missing: block.is_optional().then_some(missing),
+        ..Screen::default()
+    };
     Job { screen: Some(screen.into()), ..job }
 }
 

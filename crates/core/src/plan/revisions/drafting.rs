@@ -81,6 +81,12 @@ impl Plan {
             replaced: BTreeSet::new(),
             left_behind: BTreeSet::new(),
         };
+        let name = &drafting.relatives[&first].plan.def.name;
+        if *name != self.def.name && former.iter().all(|it| self.producer(it).is_none()) {
+            let cause =
+                format!("the file has neither the name of plan {name} nor any of its tasks");
+            return Err(PlanError::of_plan(cause));
+        }
         let mut dropped = 0;
         for name in former.iter().filter(|name| self.producer(name).is_none()) {
             dropped += u32::from(drafting.drop_task(name)?);
@@ -93,6 +99,7 @@ impl Plan {
             for version in drafting.versions.all(&name) {
                 drafting.follow(&version.name);
             }
+            drafting.restore_inputs(&name);
         }
         drafting.finish((first, number), dropped, witnesses)
     }
@@ -164,8 +171,8 @@ impl<'p> Drafting<'p> {
         };
         let mut inputs = Vec::new();
         for input in self.file.inputs(task) {
-            let Ok(latest) = self.versions.latest(&input) else { return Ok(false) };
-            inputs.push(Some(latest.map_or(input, |version| version.name)));
+            let Ok(latest) = self.versions.current(&input) else { return Ok(false) };
+            inputs.push(Some(latest));
         }
         let new = self.file.spell_out(task, "", &inputs, self.fleet);
         let (plan, index) = (old.plan, old.task.index);
@@ -173,8 +180,12 @@ impl<'p> Drafting<'p> {
         let kind_version = plan.block(index).kind_version.clone();
         let old = BlockDef { kind_version, ..plan.spell_out(index, "", &inputs, self.fleet) };
         Ok(match health {
-            Health::Open => new == old,
-            Health::Done => work_of(&new) == work_of(&old),
+            // A task that has followed another plan's revision is delivered to its own home too.
+            Health::Open => {
+                new.deliver.iter().all(|it| old.deliver.contains(it))
+                    && BlockDef { deliver: old.deliver.clone(), ..new } == old
+            }
+            Health::Done | Health::Gone => work_of(&new) == work_of(&old),
             Health::Broken | Health::Cancelled => false,
         })
     }
@@ -193,6 +204,24 @@ impl<'p> Drafting<'p> {
     fn remake_own(&mut self, task: u32) {
         if self.own.insert(task) {
             self.remake(self.file.name(task));
+        }
+    }
+
+    /// Makes those of a fresh task's inputs again whose results are gone.
+    fn restore_inputs(&mut self, plain: &str) {
+        let own = self.file.producer(plain).map(|task| self.file.inputs(task));
+        let other = || self.versions.live(plain).pop().map(|it| it.plan.inputs(it.task.index));
+        for input in own.or_else(other).unwrap_or_default() {
+            let input = self.plain(&input);
+            if let Some(task) = self.file.producer(input)
+                && self
+                    .versions
+                    .live(input)
+                    .iter()
+                    .any(|it| self.health(it.task) == Some(Health::Gone))
+            {
+                self.remake_own(task);
+            }
         }
     }
 
@@ -220,35 +249,52 @@ impl<'p> Drafting<'p> {
         maker.and_then(|it| name.strip_suffix(it.plan.revision_tag())).unwrap_or(name)
     }
 
-    fn spell_out(&self, plan: &Plan, task: u32, tag: &str) -> Result<BlockDef, PlanError> {
+    /// A name that no task has had is bound as in any plan, which keeps others from taking it.
+    fn fresh_name(&self, plain: &str, tag: &str) -> String {
+        [plain, if self.versions.all(plain).is_empty() { "" } else { tag }].concat()
+    }
+
+    fn spell_out(
+        &self,
+        plan: &Plan,
+        task: u32,
+        tag: &str,
+        input_tags: &mut BTreeSet<String>,
+    ) -> Result<BlockDef, PlanError> {
         let mut inputs = Vec::new();
         for input in plan.inputs(task) {
             // The file may name one version on purpose.
             let plain = if std::ptr::eq(plan, self.file) { &input } else { self.plain(&input) };
-            inputs.push(Some(if self.fresh.contains(plain) {
-                [plain, tag].concat()
-            } else {
-                let latest = self.versions.latest(plain);
-                let latest = latest.map_err(|fork| PlanError::of_plan(fork.to_string()))?;
-                latest.map_or(input, |version| version.name)
-            }));
+            if self.fresh.contains(plain) {
+                inputs.push(Some(self.fresh_name(plain, tag)));
+                continue;
+            }
+            let name =
+                self.versions.current(plain).map_err(|it| PlanError::of_plan(it.to_string()))?;
+            input_tags.extend((name != plain).then(|| name[plain.len()..].to_owned()));
+            inputs.push(Some(name));
         }
-        Ok(plan.spell_out(task, &(plan.plain_name(task) + tag), &inputs, self.fleet))
+        Ok(plan.spell_out(task, &self.fresh_name(&plan.plain_name(task), tag), &inputs, self.fleet))
     }
 
-    fn draft(&self, tag: &str) -> Result<Draft, PlanError> {
-        let own = self.own.iter().map(|&task| (self.file, task, &[][..]));
+    /// With the tags that it has given to inputs.
+    fn draft(&self, tag: &str) -> Result<(Draft, BTreeSet<String>), PlanError> {
+        let own = self.own.iter().map(|&task| (self.file, task, &[][..], None));
         let followers = self.followers.iter().map(|task| {
             let relative = self.relatives[&task.plan];
-            (&*relative.plan, task.index, &relative.homes[..])
+            (&*relative.plan, task.index, &relative.homes[..], relative.amended.get(&task.index))
         });
-        let (mut draft, mut names) = (Draft::default(), 0);
-        for (plan, task, homes) in own.chain(followers) {
+        let (mut draft, mut input_tags, mut names) = (Draft::default(), BTreeSet::new(), 0);
+        for (plan, task, homes, amended) in own.chain(followers) {
             names += 1 + u64::from(plan.block(task).input_count);
             if names > MOST_NAMES {
                 return Err(too_many_names());
             }
-            let mut block = self.spell_out(plan, task, tag)?;
+            let mut block = self.spell_out(plan, task, tag, &mut input_tags)?;
+            if let Some((priority, deadline)) = amended {
+                block.priority = priority.unwrap_or(block.priority);
+                block.deadline = deadline.unwrap_or(block.deadline);
+            }
             // Another plan's planner looks for its results at that plan's homes.
             if !plan.block(task).is_on_request() {
                 block
@@ -257,7 +303,7 @@ impl<'p> Drafting<'p> {
             }
             draft.push(&block);
         }
-        Ok(draft)
+        Ok((draft, input_tags))
     }
 
     fn finish(
@@ -305,9 +351,9 @@ impl<'p> Drafting<'p> {
         let mut keys = self.file.def.keys.clone();
         keys.retain(|key| matches!(key, PlanKey::Home(_) | PlanKey::Start(_)));
         let name = Series::Revisions.name(&self.relatives[&first].plan.def.name, number);
-        let tag = tag(&(first, &name, &witnesses, &keys, &replaces, self.draft("@")?.digest()));
-        let draft = self.draft(&tag)?;
-        keys.insert(PlanKey::Revision(Revision { of: first, tag, own, replaces }));
+        let tag = tag(&(first, &name, &witnesses, &keys, &replaces, self.draft("@")?.0.digest()));
+        let (draft, input_tags) = self.draft(&tag)?;
+        keys.insert(PlanKey::Revision(Revision { of: first, tag, input_tags, own, replaces }));
         revised.plan = Some(draft.with_keys(keys).into_compact(name, witnesses, self.fleet)?);
         Ok(revised)
     }

@@ -34,12 +34,16 @@ impl WorkMut<'_> {
         all.into_iter().flatten().map(|index| TaskId { index, ..task }).collect()
     }
 
-    /// Makes a job the same whichever output it is for, as its results and checkpoints must be.
+    /// Makes a job the same whichever output or revision it is for, as its results and checkpoints must be.
     pub(super) fn for_all_outputs(&self, mut job: Job) -> Job {
         let (all, plan) = (self.outputs_with(job.task), &self.plans[&job.task.plan].plan);
-        let Some(&first) = all.first() else { return job };
         let is_synthetic =
             self.cx.fleet.kinds.get(&job.kind).is_some_and(|it| it.command.is_none());
+        // The audit knows a synthetic result by the names as they are bound.
+        if let Some(tags) = Some(plan.tags()).filter(|tags| !tags.is_empty() && !is_synthetic) {
+            job.screen.get_or_insert_default().tags = tags;
+        }
+        let Some(&first) = all.first() else { return job };
         job.name.truncate(job.name.rfind('/').unwrap_or(job.name.len()));
         (job.task, job.output_bytes, job.learned.output_bytes) = (first, 0, 0);
         let mut outputs = Vec::new();
