@@ -3,7 +3,7 @@
 //! These are guesses from who was heard of lately. A wrong one costs time, and never a promise.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::following::Circle;
 use crate::fleet::Role;
@@ -38,6 +38,9 @@ pub struct Sighting {
     pub is_destroyed: bool,
     /// Some start of it has answered the highest term.
     pub has_answered: bool,
+    pub is_overdue: bool,
+    /// The fleet file says that it is off for a part of each sol.
+    pub sleeps: bool,
 }
 
 impl Sighting {
@@ -236,6 +239,15 @@ impl Attendance {
         };
         let others = LazyCell::new(choosing.candidates);
         let all = || known.iter().chain(std::iter::once(&others).flat_map(|others| others.iter()));
+        // A sleeper ends the term at every dusk and dawn, and the next may have to wait for its answer.
+        let mut wakeful = BTreeSet::new();
+        let spares_sleepers = choosing.circle.is_none()
+            && !self.nodes.get(&self.me).is_some_and(|me| me.sleeps)
+            && all()
+                .filter(|(_, it)| !it.sleeps && !it.is_overdue && it.start.is_some())
+                .any(|(node, _)| wakeful.insert(*node) && wakeful.len() >= LEAST_MEMBERS);
+        let all =
+            || all().filter(|(node, it)| !(spares_sleepers && it.sleeps) || is_witness(*node));
         // Older news may be the last of a node that was dropped because it was destroyed.
         let is_eligible = |&&(node, seen): &&(NodeId, Sighting)| {
             let is_fresh = seen.is_linked || seen.silence < choosing.term_age;

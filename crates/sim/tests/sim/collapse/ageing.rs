@@ -1,7 +1,10 @@
 //! A mission with a rover that is lost and never retired costs no more as it gets older.
 
+use std::collections::BTreeSet;
+
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::ledger::terms::PanelId;
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::node::inspect::Stage;
 use corvid_core::record::Record;
@@ -243,5 +246,23 @@ fn a_seal_skips_the_tasks_of_a_filed_plan() -> Outcome {
     world.run_for(HOUR)?;
     assert_eq!(look(&world, home).plan_states()[0].progress().counts[&Stage::Skipped], 2);
     assert_eq!(holders(&world, "mesh/sol-0/1"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_term_outlasts_the_nights_of_a_fleet_with_four_nodes_that_never_sleep() -> Outcome {
+    let rover = "storage = '64 GB'\nawake = '00:00-12:00'";
+    let mut world = Script::new().landers(4).nodes("rover", 2, rover).start();
+    let all = world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3", "lander-4"]);
+    world.connect_all(&all, FAST);
+    let panel = PanelId::of(&world.scenario().fleet.first_witnesses());
+    let mut terms = BTreeSet::new();
+    for sol in 0..3 {
+        world.run_until(sol * SOL + SOL / 2)?;
+        let known = world.node(all[2]).and_then(|node| node.ledger().terms(panel)?.opened());
+        terms.insert(known.ok_or("no term is open")?.id);
+        all[..2].iter().for_each(|&it| world.inject(it, FaultKind::Crash { lasting: SOL / 2 }));
+    }
+    assert_eq!(terms.len(), 1);
     Ok(())
 }
