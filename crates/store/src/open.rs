@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use corvid_core::ids::PackId;
+use corvid_core::ledger::ShardKey;
 use corvid_core::record::Record;
 use parking_lot::Mutex;
 
@@ -100,6 +101,12 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         kept.records.retain(|record| {
             !matches!(record, Record::Bookmarks(..) | Record::Headway(_) | Record::Tickets(_))
         });
+        if survey.damage.iter().any(|it| matches!(it, Damage::Database(_) | Damage::Checksums(_))) {
+            // Their findings leave out the plans in the volumes, of which one may be gone.
+            kept.records.retain(|record| {
+                !matches!(record, Record::Shard(ShardKey::Terms(_) | ShardKey::Answer(..), _))
+            });
+        }
         restored = restore_packs(&database, &heap_dir, &files, &mut kept)?;
         // The count never goes back, or a database from before the repair would pass for current.
         kept.commits = kept.commits.max(survey.commits) + 1;

@@ -113,7 +113,15 @@ impl Findings {
     /// Leaves out the plans that this ledger has filed. That is safe only where findings never get ahead
     /// of the tasks of any plan: whoever has them then has every fact that they would have repeated.
     pub fn without_filed(&self, ledger: &Ledger) -> Shared<Self> {
-        let open = self.0.iter().filter(|&(&plan, _)| !ledger.is_filed(ShardKey::Header(plan)));
+        let is_implied = |plan, runs| {
+            // While a fleet outgrows one basin, findings can tell of progress that this node lacks.
+            let own =
+                || Self::of(ledger, ledger.header(plan).map(|it| (plan, it.tasks)).into_iter());
+            ledger.is_filed(ShardKey::Header(plan))
+                && (ledger.cabinet().unfinished(plan).is_empty()
+                    || own().0.remove(&plan).unwrap_or_default().news_in(runs).is_empty())
+        };
+        let open = self.0.iter().filter(|&(&plan, runs)| !is_implied(plan, runs));
         Shared::new(Self(open.map(|(&plan, runs)| (plan, runs.clone())).collect()))
     }
 
@@ -149,5 +157,33 @@ impl Findings {
     /// An estimate of its encoded size.
     pub fn most_bytes(&self) -> usize {
         self.0.values().map(|runs| size_of::<PlanId>() + 4 * runs.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+    use crate::ledger::dossier::DossierId;
+    use crate::ledger::sites::Site;
+    use crate::ledger::{Header, Shard};
+
+    #[test]
+    fn those_of_a_stalled_plan_stay_if_they_say_more_than_its_volume() {
+        let (mut ledger, plan) = (Ledger::default(), PlanId([1; 8]));
+        let header = Header { tasks: 2, homes: [NodeId(0)][..].into(), ..Header::default() };
+        ledger.add(ShardKey::Header(plan), Shard::Header(Shared::new(header)));
+        ledger.add_to_tasks(
+            plan,
+            0..1,
+            TaskCell::acceptance(RunId { start: Default::default(), attempt: 0 }),
+        );
+        ledger.add_to_tasks(plan, 1..2, TaskCell::of_site(Site::anchor(NodeId(0))));
+        ledger.file(&[(DossierId::of_plan(plan), Vec::new())]);
+        let left_of = |closed| {
+            let runs = Runs::single(0..closed, Finding { closed: true, ..Finding::default() });
+            Findings([(plan, runs)].into()).without_filed(&ledger).0.len()
+        };
+        assert_eq!([1, 2].map(left_of), [0, 1]);
     }
 }

@@ -251,7 +251,7 @@ fn a_seal_skips_the_tasks_of_a_filed_plan() -> Outcome {
 
 #[test]
 fn a_term_outlasts_the_nights_of_a_fleet_with_four_nodes_that_never_sleep() -> Outcome {
-    let rover = "storage = '64 GB'\nawake = '00:00-12:00'";
+    let rover = "storage = '64 GB'\nslots = 2\nawake = '00:00-12:00'";
     let mut world = Script::new().landers(4).nodes("rover", 2, rover).start();
     let all = world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3", "lander-4"]);
     world.connect_all(&all, FAST);
@@ -264,5 +264,27 @@ fn a_term_outlasts_the_nights_of_a_fleet_with_four_nodes_that_never_sleep() -> O
         all[..2].iter().for_each(|&it| world.inject(it, FaultKind::Crash { lasting: SOL / 2 }));
     }
     assert_eq!(terms.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_plan_is_not_filed_before_its_last_edition() -> Outcome {
+    let keys = "kind = 'work'\nruntime = '600s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
+    let plan = format!(
+        "[[tasks]]\nname = 'mesh/{{r}}'\neach = {{ r = '1..2' }}\ninputs = ['raw/{{r}}']\n{keys}\
+         [[tasks]]\nname = 'map'\ninputs = ['mesh/{{1..2}}']\ngather = true\n\
+         editions = {{ at = ['5 sol'] }}\n{keys}"
+    );
+    let mut world = Script::new().rovers(1, "64 GB").landers(3).submit("lander-1", &plan).start();
+    let all @ [rover, home, ..] = world.ids(PRESENT);
+    world.connect_all(&all, FAST);
+    world.put_now(rover, "raw/1", MB)?;
+    world.run_until(4 * SOL)?;
+    for node in all {
+        world.inject(node, FaultKind::Crash { lasting: HOUR / 60 });
+        world.run_for(HOUR)?;
+    }
+    world.run_until(6 * SOL)?;
+    assert_eq!(look(&world, home).bare_states().len(), 2, "an edition is a plan");
     Ok(())
 }
