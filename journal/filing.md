@@ -1,5 +1,7 @@
 # Filing finished work, and flying the year
 
+Most of what this page leaves open is closed by [level cost beside nodes that nobody retires](a-year-beside-the-dead.md).
+
 ## The problem
 
 Memory, CPU, a start and a contact should cost what is open or new. In 0.4.0 a real rover with 32,000 finished plans had 232 MB and took
