@@ -6,6 +6,7 @@ mod escrow;
 mod grouping;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ pub use self::carriage::LetterPairs;
 pub use self::escrow::{Escrow, Place, Since};
 use crate::ids::NodeId;
 use crate::needs::Needs;
+use crate::plan::Block;
 use crate::power::Power;
 use crate::time::{Millis, SECOND};
 
@@ -79,6 +81,11 @@ pub struct Kind {
 }
 
 impl Kind {
+    /// What plans call the kind that has this key.
+    pub fn name<'k>(&self, key: &'k str) -> &'k str {
+        key.strip_suffix(&self.version).and_then(|it| it.strip_suffix('@')).unwrap_or(key)
+    }
+
     /// Whether a run can go on after a shutdown.
     pub fn keeps_checkpoints(&self) -> bool {
         self.command.iter().flatten().any(|word| word.contains("{checkpoint}"))
@@ -119,7 +126,18 @@ pub struct Fleet {
     pub escrow: Escrow,
     pub relays: Relays,
     pub power: Power,
+    /// By name. An earlier version that open tasks may still need is kept as `NAME@VERSION`.
     pub kinds: BTreeMap<String, Kind>,
+}
+
+impl Block {
+    /// Its kind's name, or the key under which the fleet keeps the earlier version that it needs.
+    pub fn kind_in<'a>(&'a self, fleet: &'a Fleet) -> &'a str {
+        let later = fleet.kinds.range::<str, _>((Bound::Excluded(&*self.kind), Bound::Unbounded));
+        let mut endings = later.map_while(|(key, _)| Some((key, key.strip_prefix(&self.kind)?)));
+        let kept = endings.find(|(_, ending)| ending.strip_prefix('@') == Some(&self.kind_version));
+        kept.map_or(&self.kind, |(key, _)| key)
+    }
 }
 
 impl Fleet {

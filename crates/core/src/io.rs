@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 
 pub use self::limits::Limits;
 use self::mail::{MailEffect, MailEvent};
-use crate::fleet::{Fleet, Forecast};
+use crate::fleet::{Fleet, Forecast, Kind};
 use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
 use crate::ledger::estimates::Estimate;
@@ -118,6 +118,8 @@ pub enum Event {
     Read(NameKey),
     /// A pack's bytes are missing, or do not match its manifest.
     Rotten(PackId),
+    /// The fleet's kinds are now these. Jobs of earlier steps are run with those that they were made for.
+    Kinds(BTreeMap<String, Kind>),
     /// The next step is this start's last.
     Stopping,
     /// How many real bytes are staged. They are on the disk already when the node asks room for them.
@@ -361,6 +363,7 @@ pub struct Job {
     pub name: String,
     /// If there are any, the program writes a folder, from which these are cut.
     pub outputs: Box<[JobOutput]>,
+    /// Its key among the fleet's kinds.
     pub kind: String,
     pub args: Vec<String>,
     pub inputs: Vec<(String, Extent)>,

@@ -68,7 +68,8 @@ pub struct Demand<'a> {
 
 impl Block {
     pub fn demand<'a>(&'a self, fleet: &'a Fleet) -> Demand<'a> {
-        Demand::new(fleet, &self.kind, &self.keys).lasting(&self.kind, self.runtime)
+        let kind = self.kind_in(fleet);
+        Demand::new(fleet, kind, &self.keys).lasting(kind, self.runtime)
     }
 }
 

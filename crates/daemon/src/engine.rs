@@ -117,6 +117,12 @@ impl Engine {
             Input::Change(change) => {
                 self.answers.push(change(&mut self.node, self.handle.now()));
             }
+            Input::Kinds(kinds) => {
+                // A job that was made for one version must not find the next under its key.
+                self.step();
+                self.event(Event::Kinds(kinds.fleet.kinds.clone()));
+                *self.handle.0.kinds.write() = kinds;
+            }
             Input::Checkpoint(answer) => {
                 self.answers.push(answer);
                 self.checkpoints = true;

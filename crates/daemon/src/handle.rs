@@ -12,6 +12,7 @@ use corvid_core::pack::Extent;
 use corvid_core::time::Millis;
 use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Stager, Store, Written};
 use futures_util::{Stream, StreamExt, stream};
+use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 use crate::clock::Clock;
@@ -35,9 +36,9 @@ pub struct Handle(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub settings: Settings,
-    pub fleet: Arc<Fleet>,
+    /// Only the engine replaces it, between two steps.
+    pub kinds: RwLock<Kinds>,
     pub knows_first_witnesses: bool,
-    pub programs: Arc<programs::Guard>,
     pub start: StartId,
     pub clock: Clock,
     pub store: Store,
@@ -50,6 +51,13 @@ pub(crate) struct Shared {
     pub syncing: Syncing,
     pub lull: Lull,
     pub notices: broadcast::Sender<Arc<[Notice]>>,
+}
+
+/// The part of a setup that can change within a start.
+#[derive(Clone)]
+pub(crate) struct Kinds {
+    pub fleet: Arc<Fleet>,
+    pub programs: Arc<programs::Guard>,
 }
 
 /// Bounds the calls that wait for the engine or the disk. Others wait in their connections.
@@ -80,6 +88,7 @@ pub(crate) enum Input {
     LinkUp(NodeId, Link),
     LinkDown(NodeId),
     Change(Change),
+    Kinds(Kinds),
     Query(Query),
     /// Asks for a commit of the fetched bytes that are durable.
     Checkpoint(Answer),
@@ -107,8 +116,12 @@ impl Handle {
         &self.0.settings
     }
 
-    pub fn fleet(&self) -> &Arc<Fleet> {
-        &self.0.fleet
+    pub fn fleet(&self) -> Arc<Fleet> {
+        self.0.kinds.read().fleet.clone()
+    }
+
+    pub(crate) fn kinds(&self) -> Kinds {
+        self.0.kinds.read().clone()
     }
 
     pub fn me(&self) -> NodeId {

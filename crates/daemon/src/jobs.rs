@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use self::screening::Verdict;
 use crate::checkpoints;
-use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
+use crate::handle::{Answer, Handle, INLINE_BYTES, Kinds, on_disk};
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
 /// such as a full disk, does not become a busy loop.
@@ -90,6 +90,8 @@ struct Reins {
     stopped: oneshot::Receiver<()>,
     suspended: watch::Receiver<bool>,
     taken: Taken,
+    /// As they were when the node made the job.
+    kinds: Kinds,
 }
 
 impl Jobs {
@@ -112,7 +114,12 @@ impl Jobs {
         // Taken here, so that no later job can get to a free slot first.
         let free = self.slots.clone().try_acquire_many_owned(cores).ok();
         let (must_wait, taken) = (free.is_none() && job.ahead, Arc::new(Mutex::new(free)));
-        let mut reins = Reins { stopped, suspended: suspended.subscribe(), taken: taken.clone() };
+        let mut reins = Reins {
+            stopped,
+            suspended: suspended.subscribe(),
+            taken: taken.clone(),
+            kinds: self.handle.kinds(),
+        };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
         // Opened before the node's next step, so that no eviction can take an input away.
         let readers = open_inputs(self.handle.store(), &job);
@@ -246,12 +253,12 @@ async fn run(
     runner: &Runner,
     job: &Job,
     readers: Vec<Reader>,
-    Reins { stopped, suspended, taken }: Reins,
+    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs } }: Reins,
 ) -> Result<Event, JobError> {
-    let kind = handle.fleet().kinds.get(&job.kind);
+    let kind = fleet.kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
-    let program = handle.0.programs.baseline(&job.kind);
-    if !handle.0.programs.allows(&job.kind, &program.identity) {
+    let program = programs.baseline(&job.kind);
+    if !programs.allows(&job.kind, &program.identity) {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     let store = handle.store();
@@ -267,10 +274,10 @@ async fn run(
     // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
     tokio::task::yield_now().await;
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
-    let has_changed = !handle.0.programs.is_unchanged(&job.kind, program);
+    let has_changed = !programs.is_unchanged(&job.kind, program);
     let may_write = handle.settings().sandbox == Some(false);
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
-    if may_write && has_ended && handle.0.programs.spoils_itself(&job.name, has_changed) {
+    if may_write && has_ended && programs.spoils_itself(&job.name, has_changed) {
         outcome = Outcome::Failed(WRITES_ITSELF.to_owned());
     } else if has_changed {
         return Err(JobError::Replaced(job.kind.clone()));

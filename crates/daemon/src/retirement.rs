@@ -26,8 +26,8 @@ pub fn declare(handle: &Handle, charter: &Charter) {
 
 /// The retired nodes that this node's fleet file has. It links with no others anyway.
 pub fn names(handle: &Handle, node: &Node) -> Vec<String> {
-    let specs =
-        node.ledger().retired().filter_map(|(lost, _)| handle.fleet().nodes.get(lost.index()));
+    let fleet = handle.fleet();
+    let specs = node.ledger().retired().filter_map(|(lost, _)| fleet.nodes.get(lost.index()));
     specs.map(|spec| spec.name.clone()).collect()
 }
 

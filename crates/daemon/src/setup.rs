@@ -9,9 +9,10 @@ use corvid_core::packed;
 use corvid_formats::{TraceOptions, read_trace};
 use corvid_link::{Credentials, Revoked, Roster};
 
-use crate::charter::Charter;
+use crate::charter::{Charter, Terms};
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, issued_path, read_latest};
+use crate::handle::Kinds;
 use crate::mail;
 use crate::places::{self, Places};
 use crate::programs::Guard;
@@ -90,6 +91,23 @@ impl Setup {
         self.is_signed
             || self.charter.notes.founders.is_some()
             || read_latest(&self.settings).is_none()
+    }
+
+    pub(crate) fn kinds(&self) -> Kinds {
+        Kinds { fleet: self.fleet.clone(), programs: self.programs.clone() }
+    }
+
+    /// Whether a running node can take up the `next` without a new start.
+    pub(crate) fn differs_only_in_kinds(&self, next: &Self) -> bool {
+        let rest = |setup: &Self| {
+            let (at, programs, installed, bundles, earlier, kinds) = Default::default();
+            (
+                Terms { at, programs, installed, bundles, earlier, ..setup.charter.terms.clone() },
+                Fleet { kinds, ..Fleet::clone(&setup.fleet) },
+                (setup.forecast.clone(), setup.mail.keys.clone(), setup.knows_first_witnesses()),
+            )
+        };
+        rest(self) == rest(next)
     }
 
     /// Reads the other files again, for a start on this charter.

@@ -71,16 +71,15 @@ pub fn run(
     let office = runtime.block_on(async { Office::open(setup, &handle, roster.watch(), spool) });
     let office = office.map_err(Error::Mail)?;
     let introductions = [links.introductions(), office.introductions()];
-    let succession = Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions);
     // Before the engine's first step, so that the API misses no notice.
-    let serving = serve(&runtime, api, &handle)?;
+    let mut serving = serve(&runtime, api, &handle)?;
     let holding = Arc::new(Holding::new(handle.clone()));
     let jobs = Jobs::new(handle.clone(), runner, runtime.handle().clone());
     let engine = Engine::new(node, handle.clone(), jobs, holding.clone(), office);
     let writer = Writer::new(committer, handle.clone(), holding);
 
     // The writer ends on a failed commit, or after the engine, so its end stands for both.
-    let (writing, written) = tokio::sync::oneshot::channel::<()>();
+    let (writing, mut written) = tokio::sync::oneshot::channel::<()>();
     let engine = thread::Builder::new().name("engine".into()).spawn(move || engine.run(&inputs))?;
     let writer = thread::Builder::new().name("writer".into()).spawn(move || {
         let _writing = writing;
@@ -90,26 +89,41 @@ pub fn run(
     runtime.spawn(syncing::tidy(handle.clone()));
     runtime.spawn(scrub::run(handle.clone()));
     runtime.spawn(allocator::trim_now_and_then(handle.clone()));
-    let signed = setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string());
-    tracing::info!(node = setup.settings.name, start = %handle.start(), signed, "started");
+    tracing::info!(node = setup.settings.name, start = %handle.start(), signed = signed(setup), "started");
 
-    let ended = async {
-        tokio::select! {
-            _ = written => Ok(None),
-            served = serving => served.unwrap_or_else(|panic| Err(panic.into())).map(|()| None),
-            Ok(next) = succession.next() => Ok(Some(next)),
+    let served = loop {
+        let succession =
+            Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions.clone());
+        let ended = async {
+            tokio::select! {
+                _ = &mut written => Ok(None),
+                served = &mut serving => served.unwrap_or_else(|panic| Err(panic.into())).map(|()| None),
+                Ok(next) = succession.next() => Ok(Some(next)),
+            }
+        };
+        let served = signals.wait_for(ended, || {
+            setup.refresh();
+            handle.0.clock.set_drift(setup.clock_fault.drift_ppm);
+            roster.revoke(setup.links.roster.revoked.entries().map(String::from));
+        });
+        match served {
+            Some(Ok(Some(next))) if setup.differs_only_in_kinds(&next) => *setup = next,
+            served => break served,
         }
-    };
-    let served = signals.wait_for(ended, || {
-        setup.refresh();
-        handle.0.clock.set_drift(setup.clock_fault.drift_ppm);
         roster.revoke(setup.links.roster.revoked.entries().map(String::from));
-    });
+        roster.set_charter(setup.links.roster.charter.clone());
+        handle.send(Input::Kinds(setup.kinds()));
+        tracing::info!(signed = signed(setup), "took up kinds");
+    };
     handle.send(Input::Stop);
     join(engine);
     join(writer)?;
     let address = setup.settings.api.listen;
     served.unwrap_or(Ok(None)).map_err(|cause| Error::Api { address, cause })
+}
+
+fn signed(setup: &Setup) -> Option<String> {
+    setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string())
 }
 
 /// Writes nothing if the file is right already, since the disk may be full.
@@ -185,9 +199,8 @@ fn open(
     let log_path = settings.rehearsal.as_ref().and_then(|rehearsal| rehearsal.event_log.as_deref());
     let shared = Shared {
         settings: settings.clone(),
-        fleet: setup.fleet.clone(),
+        kinds: setup.kinds().into(),
         knows_first_witnesses: setup.knows_first_witnesses(),
-        programs: setup.programs.clone(),
         start: StartId { node: setup.me, nonce: rand::random() },
         clock: Clock::new(settings.time_scale()),
         store,

@@ -72,6 +72,11 @@ impl RosterHandle {
         self.0.send_modify(|roster| roster.revoked.extend(entries));
     }
 
+    /// Replaces the charter that this node introduces itself with.
+    pub fn set_charter(&self, charter: Vec<u8>) {
+        self.0.send_modify(|roster| roster.charter = charter);
+    }
+
     pub fn watch(&self) -> watch::Receiver<Roster> {
         self.0.subscribe()
     }

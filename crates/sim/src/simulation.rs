@@ -7,9 +7,9 @@ use std::sync::Arc;
 use corvid_audit::evidence::{Evidence, Question, Totals};
 use corvid_audit::{Auditor, Report};
 use corvid_core::Node;
-use corvid_core::fleet::Contact;
+use corvid_core::fleet::{Contact, Kind};
 use corvid_core::ids::{Hash, NodeId, PlanId};
-use corvid_core::io::{Command, Refusal, Reply};
+use corvid_core::io::{Command, Event, Refusal, Reply};
 use corvid_core::plan::{DEFAULT_PRIORITY, PlanDef};
 use corvid_core::time::{HOUR, Millis};
 use corvid_formats::scenario::{FaultKind, RawItem, Scenario};
@@ -208,6 +208,11 @@ impl Simulation {
     /// The same for a corrected file.
     pub fn revise(&mut self, id: NodeId, plan: PlanId, file: PlanDef) -> Result<Reply, Refusal> {
         self.act(|world| world.call(id, |node, now| node.revise(now, plan, file)))
+    }
+
+    /// Gives a node that is awake other kinds, until its next start.
+    pub fn change_kinds(&mut self, id: NodeId, kinds: BTreeMap<String, Kind>) {
+        self.act(|world| world.call(id, |node, now| node.handle(now, Event::Kinds(kinds))));
     }
 
     /// An instrument offers a raw dataset to a node that is awake.

@@ -15,6 +15,7 @@ mod commands;
 mod context;
 mod files;
 pub mod inspect;
+mod kinds;
 mod mail;
 mod names;
 mod plans;
@@ -120,6 +121,7 @@ impl Node {
             Event::Salvaged { pack, index, bytes } => {
                 self.storage_mut().salvage(pack, index, bytes)
             }
+            Event::Kinds(kinds) => self.change_kinds(kinds),
             Event::Stopping => {
                 self.save_clocks();
                 self.work_mut().close_roster();

@@ -67,6 +67,7 @@ impl Node {
                     self.hand_over(from);
                 }
             }
+            Message::Kinds(kinds) => self.transport_mut().hear_kinds(from, kinds),
             Message::Running(tasks) => self.transport_mut().hear_running(from, tasks),
             Message::Handed(work) => self.transport_mut().hear_handed(from, work),
             Message::Offer(packs) => self.storage_mut().answer_offer(from, &packs),

@@ -147,8 +147,10 @@ impl Plan {
         templates: &Templates,
         fleet: &Fleet,
     ) -> Result<(), PlanError> {
-        let Some(kind) = fleet.kinds.get(&def.kind) else {
-            let known = fleet.kinds.keys().map(String::as_str).collect::<Vec<_>>().join(", ");
+        let Some(kind) = fleet.kinds.get(&def.kind).filter(|it| it.name(&def.kind) == def.kind)
+        else {
+            let current = fleet.kinds.iter().filter(|(key, kind)| kind.name(key) == *key);
+            let known = current.map(|(key, _)| key.as_str()).collect::<Vec<_>>().join(", ");
             let cause = format!("unknown kind {:?}; the fleet has: {known}", def.kind);
             return Err(PlanError::of_key("kind", cause));
         };

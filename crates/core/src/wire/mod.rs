@@ -105,6 +105,8 @@ pub enum Message {
     Postmarks(Vec<Postmark>),
     /// Follows a [`Self::Status`], with the sender's long runs if it has any. It is only for planners.
     Running(Vec<TaskId>),
+    /// Replaces the kinds of the [`Self::Hello`].
+    Kinds(Vec<u64>),
 }
 
 /// How much of a pack a node has.
@@ -193,7 +195,7 @@ impl Message {
             Self::Sync(SyncMessage::Part(_)) => "plans",
             Self::Sync(SyncMessage::Compare(_)) => "compare",
             Self::Sync(_) => "facts",
-            Self::Status { .. } | Self::Running(_) | Self::Handed(_) => "status",
+            Self::Status { .. } | Self::Running(_) | Self::Kinds(_) | Self::Handed(_) => "status",
             Self::Offer(_)
             | Self::Lacks(_)
             | Self::Receipt { .. }

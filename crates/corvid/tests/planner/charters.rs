@@ -17,6 +17,11 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
 }
 
+/// Whether a line of a log says that the node has begun to use a fleet file or a program.
+fn takes_up(line: &&str) -> bool {
+    line.contains("\"started\"") || line.contains("\"took up kinds\"")
+}
+
 /// A fleet that `corvid init` made in `desk`, on the links of a basin.
 struct Deployed(Basin);
 
@@ -69,13 +74,13 @@ impl Deployed {
         self.until(node, "nodes --stale", |_| self.file_of(node, "node.log").contains(text));
     }
 
-    /// Until the node has started on the desk's latest file.
+    /// Until the node runs on the desk's latest file.
     fn until_it_has(&self, node: &str, desk: &str) {
         let file = self.0.read(&format!("{desk}/fleet.toml"));
         let at = file.lines().find_map(|line| line.strip_prefix("#signed at = ")).unwrap();
         self.until(node, "nodes --stale", |_| {
             let log = self.file_of(node, "node.log");
-            log.lines().rfind(|line| line.contains("\"started\"")).is_some_and(|l| l.contains(at))
+            log.lines().rfind(takes_up).is_some_and(|l| l.contains(at))
         });
     }
 
@@ -108,7 +113,7 @@ impl Deployed {
     }
 
     fn until_settled(&self, node: &str, starts: usize) {
-        let started = || self.file_of(node, "node.log").matches("\"started\"").count();
+        let started = || self.file_of(node, "node.log").lines().filter(takes_up).count();
         self.until(node, "status", |_| started() >= starts);
     }
 }
@@ -347,9 +352,8 @@ fn an_earlier_signed_file_does_not_replace_a_later() {
     fleet.until("r1", "nodes --stale", |_| fleet.file_of("r1", "fleet.toml") == later);
 }
 
-#[test]
-fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind() {
-    let fleet = shouting();
+/// Starts the task `held` on r1, which is cut off, and gives the file that it waits on.
+fn start_held(fleet: &Deployed) -> PathBuf {
     fleet.0.isolate("r1");
     let keys = "inputs = []\nnear = 'r1'\npriority = 7";
     fleet.0.submit("r1", "held", &[("held", "shout", keys)]).exits(0);
@@ -369,13 +373,32 @@ fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind
         ours.filter(is_warden).map(|it| it.join("hold")).find(|it| it.exists())
     };
     fleet.until("r1", "nodes --stale", |_| hold().is_some());
+    hold().unwrap()
+}
+
+#[test]
+fn a_new_kind_restarts_no_run() {
+    let fleet = shouting();
+    let hold = start_held(&fleet);
+    fleet.init("desk", 2, &format!("{SHOUT}[kind.new]\ncommand = ['echo', 'new']\n"));
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_it_has("r1", "desk");
+    assert_eq!(fleet.run_task("r1", "new", "new", "r1").0, "new\n");
+    fs::remove_file(hold).expect("the first run's process still waits");
+    assert_eq!(fleet.until("r1", "get held --stale", |_| true).out, "1\n");
+}
+
+#[test]
+fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind() {
+    let fleet = shouting();
+    let (hold, dir) = (start_held(&fleet), fleet.0.fleet.node("r1").dir());
     let next = fleet.file_of("r1", "bin/shout").replace("echo 1", "echo 2");
     fs::write(dir.join("bin/shout"), &next).unwrap();
-    fs::remove_file(hold().unwrap()).unwrap();
+    fs::remove_file(hold).unwrap();
     fleet.until_logged("r1", "its program is not the one that was signed");
     fleet.until("r1", "nodes --stale", |_| {
         let log = fleet.file_of("r1", "node.log");
-        log.rfind("\"started\"") > log.rfind("not the one that was signed")
+        log.rfind("took up kinds") > log.rfind("not the one that was signed")
     });
     assert_eq!(fleet.run_task("r1", "other", "other", "r1").0, "other\n");
     assert_ne!(fleet.0.run("r1", "get held --stale --timeout 1s").code, 0);

@@ -100,7 +100,7 @@ impl Api {
     }
 
     fn absences(&self, plan: &Plan) -> Vec<String> {
-        let programs = &self.handle.0.programs;
+        let programs = self.handle.kinds().programs;
         let is_used = |kind: &&String| plan.blocks().iter().any(|block| block.kind == **kind);
         programs
             .absences

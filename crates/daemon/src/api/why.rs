@@ -23,7 +23,7 @@ const LOST: &str = "seems to be lost: this node had it, and knows of no copy now
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
 pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<Why> {
-    let programs = api.handle.0.programs.clone();
+    let programs = api.handle.kinds().programs;
     api.view(query.stale, move |node| {
         let name = query.name;
         let task = node.producer(&name).and_then(|task| node.task(task));

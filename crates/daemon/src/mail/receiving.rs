@@ -44,7 +44,7 @@ fn open(office: &Arc<Office>, bytes: &[u8]) -> Result<Option<MailEvent>, String>
             _ = office.introductions.send_replace(charter)
         }
         Opened::From(from, Contents::Letter(text)) => {
-            let name = &handle.fleet().node(from).name;
+            let name = handle.fleet().node(from).name.clone();
             let letter = Letter::decode(&text).map_err(|cause| format!("from {name}: {cause}"))?;
             handle.counters().letters_received.add(1);
             handle.counters().letter_bytes_received.add(bytes.len() as u64);

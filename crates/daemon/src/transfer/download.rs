@@ -141,7 +141,7 @@ async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Inc
         }
         Err(error) => error,
     };
-    let name = &handle.fleet().node(peer).name;
+    let name = handle.fleet().node(peer).name.clone();
     match error {
         // Evictions race with requests, and the writer reports a full disk once.
         Error::Incomplete(_) | Error::NotStored(_) | Error::Full(_) => {

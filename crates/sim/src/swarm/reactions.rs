@@ -1,7 +1,9 @@
 //! Editions that plans ask for, and those and the revisions that planners make in a storm.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use corvid_core::fleet::Kind;
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use corvid_formats::Scenario;
@@ -17,6 +19,8 @@ pub struct Reaction {
     submission: usize,
     /// The block that a revision gives another argument. With none, it asks for an edition.
     revised: Option<usize>,
+    /// For a moment, the node first has a later version of each kind, and lacks the program of the present one.
+    flickers: bool,
 }
 
 pub fn add_editions(dice: &mut Dice, plans: &mut [(String, String)]) {
@@ -46,6 +50,7 @@ pub fn draw<'a>(
                 at: dice.moment(&(storm.start.max(it.handed_in)..storm.end)),
                 node: dice.pick(&[it.node, anyone]),
                 submission,
+                flickers: reactions.len() % 3 == 2,
                 revised: dice.chance(0.5).then(|| dice.index(it.plan.blocks().len())),
             });
         }
@@ -60,6 +65,18 @@ impl Reaction {
         else {
             return;
         };
+        if self.flickers {
+            let (usual, mut raised) = (world.scenario().fleet.kinds.clone(), BTreeMap::new());
+            for (name, kind) in &usual {
+                raised.insert(
+                    format!("{name}@{}", kind.version),
+                    Kind { absent: true, ..kind.clone() },
+                );
+                raised.insert(name.clone(), Kind { version: "next".into(), ..kind.clone() });
+            }
+            world.change_kinds(self.node, raised);
+            world.change_kinds(self.node, usual);
+        }
         let source = world.scenario().submissions[self.submission].plan.clone();
         let mut file = source.def().clone();
         let _ = match self.revised.and_then(|block| file.blocks.get_mut(block)) {

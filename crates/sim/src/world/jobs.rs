@@ -1,7 +1,7 @@
 //! Task processes.
 
 use corvid_audit::evidence::{Evidence, Run};
-use corvid_core::fleet::NodeSpec;
+use corvid_core::fleet::{Kind, NodeSpec};
 use corvid_core::ids::{Hash, JobId, NodeId};
 use corvid_core::io::{Event, Job, Yield};
 use corvid_core::needs::Share;
@@ -96,7 +96,7 @@ impl World {
         let Some(running) = self.process(id).jobs.get_mut(&job) else { return };
         running.left = Some(running.ends.saturating_sub(time));
         let Job { name, kind, .. } = running.job.clone();
-        if !self.setting.scenario.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable) {
+        if !self.kind(&kind).is_some_and(|it| it.suspendable) {
             self.breach(id, format!("suspended {name}, whose result a pause may change"));
         }
     }
@@ -144,7 +144,7 @@ impl World {
             let hashes = vec![blob.hash; outputs.len()];
             return (ending(job, outputs, false), hashes);
         };
-        let failing = self.setting.options.failing.get(&job.kind);
+        let failing = self.setting.options.failing.get(unversioned(&job.kind));
         let failed = failing.is_some_and(|&share| self.hosts[id].rng.random_bool(share));
         let needed = self.setting.scenario.bias.output_bytes(job.output_bytes);
         if !failed && needed > self.free_bytes(id) {
@@ -184,8 +184,12 @@ impl World {
         }
     }
 
+    fn kind(&self, key: &str) -> Option<&Kind> {
+        self.setting.scenario.fleet.kinds.get(unversioned(key))
+    }
+
     fn keeps_checkpoints(&self, job: &Job) -> bool {
-        self.setting.scenario.fleet.kinds.get(&job.kind).is_some_and(|it| it.keeps_checkpoints())
+        self.kind(&job.kind).is_some_and(|it| it.keeps_checkpoints())
     }
 
     fn break_off(&mut self, id: NodeId, running: Running) {
@@ -204,6 +208,11 @@ impl World {
             self.observe(id, Evidence::Ran(Run { name: name.into(), began, output }));
         }
     }
+}
+
+/// All versions of a kind behave alike here.
+fn unversioned(kind: &str) -> &str {
+    kind.split_once('@').map_or(kind, |(name, _)| name)
 }
 
 fn ending(job: &Job, outputs: Vec<Yield>, unsure: bool) -> Event {

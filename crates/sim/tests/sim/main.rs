@@ -16,6 +16,7 @@ mod gates;
 mod hauling;
 mod homes;
 mod keeping;
+mod kinds;
 mod letters;
 mod many_plans;
 mod needs;

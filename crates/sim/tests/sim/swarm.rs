@@ -121,6 +121,11 @@ fn nodes_that_often_restart_claim_from_a_holder_that_they_never_heard_of() {
 }
 
 #[test]
+fn a_job_that_is_handed_over_ahead_leaves_a_resumed_one_its_slot() {
+    check(2_301_000_028..=2_301_000_028);
+}
+
+#[test]
 fn data_that_was_put_early_may_go_unsaved_with_its_node() {
     check(2_002_001_129..=2_002_001_129);
 }

@@ -32,6 +32,8 @@ use crate::wire::{Message, Postmark};
 
 pub struct Context {
     pub fleet: Arc<Fleet>,
+    /// When it took up the fleet's kinds, on the local clock.
+    pub kinds_since: Millis,
     pub forecast: Arc<Forecast>,
     /// Its contacts of the sols around the present. Routine searches keep to these.
     pub near_forecast: Arc<Forecast>,
@@ -70,6 +72,7 @@ impl Context {
             habits: policy.habits(),
             policy: RefCell::new(policy),
             now: 0,
+            kinds_since: 0,
             wall: WallClock::new(boot.wall),
             step: Step::default(),
             signals: VecDeque::new(),

@@ -6,8 +6,15 @@ use crate::ledger::task::TaskCell;
 use crate::plan::Block;
 
 impl<'a> Inspector<'a> {
-    /// The kinds whose program the node lacks, by its last word.
+    /// The kinds whose latest program the node lacks, by its last word.
     pub fn lacking_kinds(&self, node: NodeId) -> impl Iterator<Item = &'a str> + use<'a> {
+        let kinds = &self.fleet().kinds;
+        self.lacking_versions(node)
+            .filter(|&key| kinds.get(key).is_none_or(|it| it.name(key) == key))
+    }
+
+    /// The same with the earlier versions, which a node has only while tasks need them.
+    fn lacking_versions(&self, node: NodeId) -> impl Iterator<Item = &'a str> + use<'a> {
         let troubles = self.node.cx.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
         troubles.filter(|it| it.is_lack_of_program()).map(|it| it.kind.as_str())
     }
@@ -16,7 +23,7 @@ impl<'a> Inspector<'a> {
     pub(super) fn hosts_without_program(&self, block: &Block) -> Option<Vec<NodeId>> {
         let (mut lacking, mut needed) = (Vec::new(), 1 + u32::from(block.verify));
         for host in self.node.cx.hosts(block.demand(self.fleet())) {
-            if self.lacking_kinds(host).any(|kind| kind == block.kind) {
+            if self.lacking_versions(host).any(|kind| kind == block.kind_in(self.fleet())) {
                 lacking.push(host);
             } else {
                 needed -= 1;

@@ -118,7 +118,7 @@ impl Chances {
         let retired = cx.ledger.retired().map(|(node, _)| node).collect();
         let is_unheard = |&node: &NodeId| {
             node != cx.me
-                && cx.clocks.silence(node, cx.now) >= cx.now
+                && cx.clocks.silence(node, cx.now) >= cx.now - cx.kinds_since
                 && !cx.suspects.is_gone(node)
                 && cx.sync.start_of(node).is_none()
         };
@@ -248,7 +248,10 @@ impl Chances {
 
     fn has_program(&self, block: &Block) -> bool {
         let digest = kind_digest(&block.kind, &block.kind_version);
-        self.fleet.kinds.get(&block.kind).is_some_and(|kind| kind.version == block.kind_version)
+        self.fleet
+            .kinds
+            .get(block.kind_in(&self.fleet))
+            .is_some_and(|kind| kind.version == block.kind_version)
             || self.offered.iter().any(|&offered| offered == digest || offered == !digest)
     }
 }

@@ -122,6 +122,20 @@ pub enum Inputs {
     All,
 }
 
+fn is_claimable_bare(plan: &Plan, fleet: &Fleet) -> bool {
+    plan.blocks().iter().any(|block| block.input_count == 0 || block.demand(fleet).is_choosy())
+}
+
+impl super::Plans {
+    /// Call when the fleet's kinds have changed.
+    pub fn refit(&mut self, fleet: &Fleet) {
+        for (_, known) in self.directory.loaded_mut().filter(|(_, it)| !it.open_batches.is_empty())
+        {
+            known.is_claimable_bare = is_claimable_bare(&known.plan, fleet);
+        }
+    }
+}
+
 impl Known {
     pub fn new(plan: Arc<Plan>, header: Shared<Header>, fleet: &Fleet) -> Self {
         let deadlines: BTreeSet<_> = plan.blocks().iter().map(|block| block.deadline).collect();
@@ -139,10 +153,7 @@ impl Known {
             side_bytes: BTreeMap::new(),
             loans: Loans::new(),
             follows_suppliers: false,
-            is_claimable_bare: plan
-                .blocks()
-                .iter()
-                .any(|block| block.input_count == 0 || block.demand(fleet).is_choosy()),
+            is_claimable_bare: is_claimable_bare(&plan, fleet),
             plan: Dozing::new(plan),
             header,
         }

@@ -54,11 +54,7 @@ impl TransportMut<'_> {
             peer,
             Peer { since: self.cx.now, courier: Courier::expecting(rate), ..Peer::default() },
         );
-        let kinds = self.cx.fleet.kinds.iter().map(|(name, kind)| {
-            let digest = kind_digest(name, &kind.version);
-            if kind.absent { !digest } else { digest }
-        });
-        let kinds = kinds.collect();
+        let kinds = self.kind_digests();
         let hello = Message::Hello {
             start: self.cx.start,
             wall: self.cx.wall.wall_time(self.cx.now),
@@ -69,6 +65,25 @@ impl TransportMut<'_> {
         self.cx.send(peer, Message::Sync(open));
         self.send_clocks(peer);
         self.review_connection();
+    }
+
+    fn kind_digests(&self) -> Vec<u64> {
+        let kinds = self.cx.fleet.kinds.iter().map(|(key, kind)| {
+            let digest = kind_digest(kind.name(key), &kind.version);
+            if kind.absent { !digest } else { digest }
+        });
+        kinds.collect()
+    }
+
+    pub fn tell_kinds(&mut self) {
+        let kinds = self.kind_digests();
+        for &peer in self.transport.peers.keys() {
+            self.cx.send(peer, Message::Kinds(kinds.clone()));
+        }
+    }
+
+    pub fn hear_kinds(&mut self, from: NodeId, kinds: Vec<u64>) {
+        self.transport.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
     }
 
     /// Where round trips are dear, the peer makes its offers while the ledgers are being levelled.
@@ -120,7 +135,7 @@ impl TransportMut<'_> {
     }
 
     pub fn hear_hello(&mut self, from: NodeId, wall: Millis, kinds: Vec<u64>) {
-        self.transport.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
+        self.hear_kinds(from, kinds);
         self.cx.wall.compare_walls(from, wall, self.cx.now);
     }
 

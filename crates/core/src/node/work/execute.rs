@@ -282,7 +282,8 @@ impl WorkMut<'_> {
             _ = self.storage_mut().evict_for(expected.output_bytes, Tenant::Output);
         }
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
-        let suspendable = self.cx.fleet.kinds.get(&block.kind).is_some_and(|it| it.suspendable);
+        let kind = block.kind_in(&self.cx.fleet).to_owned();
+        let suspendable = self.cx.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable);
         self.work.slots.occupancy.occupy(
             id,
             share,
@@ -296,7 +297,7 @@ impl WorkMut<'_> {
             run,
             name,
             outputs: [].into(),
-            kind: block.kind.clone(),
+            kind,
             args: plan.args(task.index),
             inputs,
             files,

@@ -74,12 +74,12 @@ impl Failures {
     /// Gives the streak's tasks if this failure has made it long.
     fn add(
         &mut self,
-        block: &Block,
+        (kind, block): (&str, &Block),
         (task, run): (TaskId, RunId),
         appetite: Appetite,
         now: Millis,
     ) -> Vec<TaskId> {
-        let streak = self.streaks.entry(block.kind.clone()).or_default();
+        let streak = self.streaks.entry(kind.into()).or_default();
         // One task that fails again and again says nothing of the node.
         let is_another = streak.runs.insert(task, run).is_none();
         let is_news = is_another && streak.length + 1 == Trouble::STREAK;
@@ -104,8 +104,8 @@ impl Failures {
             .find(|&t| finished(t))
     }
 
-    fn take_blame(&mut self, block: &Block, now: Millis) -> Excused {
-        let streak = self.streaks.entry(block.kind.clone()).or_default();
+    fn take_blame(&mut self, kind: &str, block: &Block, now: Millis) -> Excused {
+        let streak = self.streaks.entry(kind.into()).or_default();
         streak.to_blame = true;
         streak.rest(Appetite::Nothing, block, now);
         std::mem::take(&mut streak.runs).into_iter().collect()
@@ -151,14 +151,15 @@ impl WorkMut<'_> {
             return;
         };
         let block = known.plan.block(task.index);
-        let (kind, before) = (block.kind.clone(), self.work.failures.appetite(&block.kind));
+        let kind = block.kind_in(&self.cx.fleet).to_owned();
+        let before = self.work.failures.appetite(&kind);
         let is_to_blame = |node| self.trouble(node, block).is_some_and(|trouble| trouble.to_blame);
         let mut failures = self.cx.ledger.task(task).into_iter().flat_map(|cell| cell.failures());
         // That says nothing new of this node, if the task has failed on one that is not to blame too.
         let is_still_broken = failures.all(|run| is_to_blame(run.id.start.node));
         drop(failures);
         let appetite = if is_still_broken { Appetite::Nothing } else { Appetite::Leftovers };
-        let newly_long = self.work.failures.add(block, (task, run), appetite, self.cx.now);
+        let newly_long = self.work.failures.add((&kind, block), (task, run), appetite, self.cx.now);
         if is_still_broken && before != Appetite::Nothing {
             self.review_all_duties();
         }
@@ -171,12 +172,21 @@ impl WorkMut<'_> {
         }
     }
 
+    /// Another program gets a fresh trial.
+    pub fn forget_failures_of_changed_kinds(&mut self, old: &Fleet) {
+        self.work
+            .failures
+            .streaks
+            .retain(|kind, _| self.cx.fleet.kinds.get(kind) == old.kinds.get(kind));
+        self.publish_troubles();
+    }
+
     pub(super) fn run_finished(&mut self, task: TaskId) {
         if self.work.failures.streaks.is_empty() {
             return;
         }
         let plan = self.plans[&task.plan].plan.clone();
-        let kind = &plan.block(task.index).kind;
+        let kind = plan.block(task.index).kind_in(&self.cx.fleet);
         let was_resting = self.work.failures.is_resting(kind);
         if let Some(excused) = self.work.failures.recover(kind) {
             self.excuse(excused);
@@ -194,8 +204,9 @@ impl WorkMut<'_> {
             return;
         };
         let block = self.plans[&plan].plan.block(task.index).clone();
-        let was_resting = self.work.failures.is_resting(&block.kind);
-        let excused = self.work.failures.take_blame(&block, self.cx.now);
+        let kind = block.kind_in(&self.cx.fleet);
+        let was_resting = self.work.failures.is_resting(kind);
+        let excused = self.work.failures.take_blame(kind, &block, self.cx.now);
         self.excuse(excused);
         self.publish_troubles();
         if !was_resting {
@@ -345,7 +356,12 @@ impl WorkMut<'_> {
     }
 
     pub(super) fn trouble(&self, node: NodeId, block: &Block) -> Option<&Trouble> {
-        self.cx.ledger.troubles(node)?.value.iter().find(|trouble| trouble.kind == block.kind)
+        self.cx
+            .ledger
+            .troubles(node)?
+            .value
+            .iter()
+            .find(|trouble| trouble.kind == block.kind_in(&self.cx.fleet))
     }
 
     /// Nothing, until a run has shown that the output can be too large.

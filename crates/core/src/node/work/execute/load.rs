@@ -14,12 +14,13 @@ const LONG_RUN: Millis = 5 * MINUTE;
 
 impl Work {
     pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
-        let kind = cx.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
+        let key = block.kind_in(&cx.fleet);
+        let kind = cx.fleet.kinds.get(key).filter(|kind| !kind.absent);
         // Most versions are empty, and `==` passes their dangling pointers to `memcmp`, whose masked
         // loads then take hundreds of cycles.
         kind.is_some_and(|kind| kind.version.bytes().eq(block.kind_version.bytes()))
             && block.demand(&cx.fleet).fits(cx.me)
-            && !self.failures.is_resting(&block.kind)
+            && !self.failures.is_resting(key)
     }
 
     /// Whether it has enough work in hand for a pause in its chatter to go unnoticed.

@@ -61,7 +61,10 @@ impl Context {
     }
 
     pub(in crate::node) fn keeps_checkpoints(&self, block: &Block) -> bool {
-        self.fleet.kinds.get(&block.kind).is_some_and(|kind| kind.keeps_checkpoints())
+        self.fleet
+            .kinds
+            .get(block.kind_in(&self.fleet))
+            .is_some_and(|kind| kind.keeps_checkpoints())
     }
 }
 

@@ -172,6 +172,10 @@ impl WorkMut<'_> {
 
     fn give_slot(&mut self, task: TaskId, urgency: Urgency) {
         self.work.slots.occupancy.announce(true, self.cx.now, &mut self.cx.step.effects);
+        // A job that is handed over ahead would take the slot that a resumed one is about to have.
+        if self.work.slots.running() >= self.work.slot_count(self.cx) {
+            self.work.slots.occupancy.announce(false, self.cx.now, &mut self.cx.step.effects);
+        }
         if self.start_job(task, urgency).is_none() {
             self.rest();
         }
