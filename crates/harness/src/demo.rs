@@ -98,8 +98,11 @@ impl Demo {
                 Ok(tasks.await?.filter(|_| holds))
             })
             .await?;
+            let library = survey::library().0;
+            ask(node, async |client| client.fetch(vec![library.clone()]).await).await?;
+            read(node, &library).await?;
         }
-        self.say("Each rover now holds the run tokens for the pictures that it has yet to take.");
+        self.say("Each rover now has the mineral library, and the run tokens for its pictures.");
         Ok(())
     }
 
