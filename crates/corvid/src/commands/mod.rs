@@ -54,6 +54,7 @@ mod swarm;
 mod takeover;
 mod tasks;
 mod throttle;
+mod trial;
 mod unpin;
 mod usage;
 mod wait;
@@ -105,6 +106,7 @@ commands! {
     Console => console,
     #[cfg(feature = "tools")]
     Check => check,
+    Try => trial,
     Submit => submit,
     Status => status,
     Tasks => tasks,

@@ -152,7 +152,7 @@ impl Output {
     }
 
     /// Gives an error its exit code and the option that would help, and prints it as JSON if asked.
-    pub(super) fn failure(self, error: anyhow::Error) -> anyhow::Error {
+    pub fn failure(self, error: anyhow::Error) -> anyhow::Error {
         let code = problem_of(&error).map(|problem| problem.code);
         let hint = match code {
             Some(Code::CatchingUp) => "; --stale answers anyway",

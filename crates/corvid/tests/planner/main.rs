@@ -22,6 +22,7 @@ mod sleep;
 mod standing;
 mod support;
 mod terms;
+mod trials;
 mod twins;
 mod undoing;
 mod writing;

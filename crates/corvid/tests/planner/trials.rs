@@ -1,0 +1,58 @@
+//! `corvid try`
+
+use crate::support::Basin;
+
+const FLEET: &str = "name = 'f'
+max_drift_ppm = 200
+[[node]]
+name = 'r1'
+role = 'rover'
+storage = '1 GB'
+slots = 1
+[kind.tell]
+version = '1'
+bundle = ['./app']
+command = ['{bundle}/app/main', '{output}', '{inputs}']";
+
+fn plan(keys: &str) -> String {
+    format!(
+        "name = 'p'\n[[tasks]]\nname = 'told'\nkind = 'tell'\nruntime = '1s'\ndeadline = '1h'\n{keys}"
+    )
+}
+
+#[test]
+fn a_trial_shows_a_module_that_the_bundle_lacks_and_spends_no_name() {
+    let basin = Basin::of(2);
+    basin.write("fleet.toml", FLEET);
+    basin.write("app/main", "#!/bin/sh -e\n. ${0%/*}/../lib/join\n");
+    basin.write("lib/join", "out=$1; shift; mkdir $out; cat $@ > $out/all\n");
+    basin.write("samples/raw/a/frame", "here\n");
+    basin.put("r2", "raw/b", "there\n");
+    let keys = "inputs = ['raw/a//frame', 'raw/b']\noutputs.all = { size = '1 kB' }";
+    basin.write("p.toml", plan(keys));
+    let trial = || basin.run("r1", "try p.toml told --inputs samples -o out");
+    trial().exits(1).says("lib/join");
+
+    basin.write("fleet.toml", FLEET.replace("'./app'", "'./app', './lib'"));
+    trial().exits(0).says("estimated 1 kB");
+    assert_eq!(basin.read("out/all"), "here\nthere\n");
+    basin.run("r1", "why told").exits(2);
+
+    basin.write("p.toml", plan(&format!("{keys}\noutputs.more = {{ size = '1 kB' }}")));
+    trial().exits(1).says("wrote no {output}/more");
+    basin.write("p.toml", plan(&keys.replace("'raw/b']", "'raw/b', 'raw/c']")));
+    basin.run("r1", "try p.toml told --inputs samples --timeout 0s").exits(3).says("raw/c");
+    basin.write("p.toml", basin.read("p.toml") + "\ngather = true");
+    trial().exits(0).says("without raw/c");
+    basin.run("r1", "try p.toml untold").exits(2).says("no task");
+}
+
+#[test]
+fn a_trial_cannot_read_what_a_node_would_hide() {
+    let basin = Basin::of(1);
+    basin.write("fleet.toml", FLEET);
+    basin.write("notes", "on this desk only");
+    basin.write("app/main", format!("#!/bin/sh\ncat {} > $1\n", basin.path("notes").display()));
+    basin.write("p.toml", plan("output_size = '1 kB'"));
+    basin.run("r1", "try p.toml told").exits(1).says("notes");
+}
