@@ -119,6 +119,10 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.get("fix/b", latest=True).data, b"2\n1\n")
         names = {task["name"] for task in self.node.tasks("fix", latest=True)}
         self.assertEqual(names, {"fix/a", self.node.latest("fix/b")})
+        self.assertFalse(self.node.get("fix/a").revised)
+        good["args"] = ["--reverse"]
+        self.node.revise("fix", plan)
+        self.assertTrue(self.node.get("fix/a").revised)
 
     def test_a_closed_gate_gives_an_empty_result(self):
         for site, clay in [("ridge", b"0.1"), ("crater", b"0.9"), ("dunes", b"0.2")]:

@@ -164,7 +164,10 @@ class Client:
         `latest` reads what revisions have put in the name's place.
         """
         name = self.latest(name) if latest else name
-        edition = self._best_edition(name, timeout, priority) if best else None
+        plain = name
+        edition = (
+            self._best_edition(name, timeout, priority, withdrawn) if best else None
+        )
         name = edition["name"] if edition else name
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
         if provisional:
@@ -192,6 +195,9 @@ class Client:
             withdrawn=headers["corvid-withdrawn"] == "true",
             flagged=headers.get("corvid-flagged") == "true",
             edition=edition,
+            revised=self.latest(plain) != plain
+            if edition
+            else headers.get("corvid-revised") == "true",
         )
 
     def editions(self, name: str) -> View[Editions]:
@@ -495,15 +501,20 @@ class Client:
             yield from (task for task in tasks if task["index"] in kept)
 
     def _best_edition(
-        self, name: str, timeout: float | None, priority: int | None
+        self, name: str, timeout: float | None, priority: int | None, withdrawn: bool
     ) -> Edition | None:
         """Takes a lesser one only when the time is up. `None` means the full result."""
         node, query = self._within(timeout), {"name": name, "stale": self._stale}
-        known = Editions(editions=[], next_in_s=None, best=None, best_here=None)
+        known = Editions(
+            editions=[], next_in_s=None, best=None, best_here=None, withdrawn=None
+        )
         try:
             for _ in _attempts(timeout, f"neither {name} nor an edition has come"):
                 if view := node._unless_catching_up("GET", "editions", query):
                     known = view["answer"]
+                if known["withdrawn"] and not withdrawn:
+                    reason = known["withdrawn"]["reason"]
+                    raise Refused("withdrawn", f"{name} is withdrawn ({reason})")
                 if known["best"] and known["best"] == known["best_here"]:
                     break
                 wanted = {"names": [known["best"] or name], "priority": priority}

@@ -308,6 +308,7 @@ class Editions(TypedDict):
     next_in_s: float | None
     best: str | None
     best_here: str | None
+    withdrawn: Withdrawal | None
 
 
 class Follower(TypedDict):
@@ -368,6 +369,7 @@ class Content:
     flagged: bool
     edition: Edition | None = None
     empty: bool = False
+    revised: bool = False
 
 
 class Sealed(TypedDict):

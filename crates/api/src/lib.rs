@@ -43,6 +43,8 @@ pub mod headers {
     pub const FLAGGED: &str = "corvid-flagged";
     /// `true` for the result of a task that had nothing to do.
     pub const EMPTY: &str = "corvid-empty";
+    /// `true` for a result that a revision has replaced.
+    pub const REVISED: &str = "corvid-revised";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";
     /// Of a put that is sent in chunks: the least that it will take, in bytes.

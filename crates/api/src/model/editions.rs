@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::TaskState;
+use super::{TaskState, Withdrawal};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Editions {
@@ -16,6 +16,8 @@ pub struct Editions {
     pub best: Option<String>,
     /// The same among those that are on the answering node.
     pub best_here: Option<String>,
+    /// The task itself is not to be used, and so neither are its editions.
+    pub withdrawn: Option<Withdrawal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,4 +1,4 @@
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::path::{Path, PathBuf};
 
@@ -108,14 +108,27 @@ struct Receipt<'a> {
 }
 
 async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
-    let mut query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
+    let query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
+    if args.latest {
+        let latest = download::latest(client, &query, args.timeout).await?;
+        return write_one(client, output, args, &latest).await;
+    }
+    let outcome = write_one(client, output, args, name).await;
+    // Only now is the node sure to have caught up.
     match client.latest(&query).await {
-        latest if args.latest => query.name = latest?.answer,
         Ok(latest) if latest.answer != name => {
             output.note(format!("{name} has been revised; --latest reads {}.", latest.answer))
         }
+        Err(Error::Refused(problem)) if problem.code == Code::Ambiguous => {
+            output.note(problem.message)
+        }
         _ => {}
     }
+    outcome
+}
+
+async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
+    let query = args.query(name);
     let edition = match args.best {
         true => download::best_edition(client, output, &query, args.timeout, args.priority).await?,
         false => None,
@@ -214,11 +227,18 @@ struct Row {
     state: TaskState,
     /// It is on other nodes, and stays there unless it is asked for.
     needs_request: bool,
+    /// A revision has replaced or dropped it.
+    is_replaced: bool,
 }
 
-impl From<Task> for Row {
-    fn from(task: Task) -> Self {
-        Self { name: task.name, state: task.state, needs_request: task.on_request && !task.here }
+impl Row {
+    fn of(task: Task, part: Option<&Part>) -> Self {
+        Self {
+            needs_request: task.on_request && !task.here,
+            is_replaced: part.is_some_and(|part| !part.has(&task)),
+            state: task.state,
+            name: task.name,
+        }
     }
 }
 
@@ -268,8 +288,9 @@ async fn list(
     if let Some(plan) = part.map(|part| &part.plan).or(args.plan.as_ref()).cloned() {
         let query = TasksQuery { plan, prefix, after, limit, stale, ..TasksQuery::default() };
         let Page { mut rows, next } = client.tasks(&query).await?.answer;
-        rows.retain(|task| part.is_none_or(|part| part.has(task)));
-        return Ok(Page { rows: rows.into_iter().map(Row::from).collect(), next });
+        // A revision has tasks of other plans too.
+        rows.retain(|task| part.is_none_or(|part| part.tag.is_empty() || part.has(task)));
+        return Ok(Page { rows: rows.into_iter().map(|task| Row::of(task, part)).collect(), next });
     }
     let query = DatasetsQuery { prefix, after, limit, stale, ..DatasetsQuery::default() };
     let Page { rows, next } = client.datasets(&query).await?.answer;
@@ -278,7 +299,7 @@ async fn list(
         let is_final =
             sides.iter().any(|it| it.origin != Origin::Result || it.state == State::Accepted);
         let state = if is_final { TaskState::Accepted } else { TaskState::Local };
-        Row { name: sides[0].name.clone(), state, needs_request: false }
+        Row { name: sides[0].name.clone(), state, needs_request: false, is_replaced: false }
     });
     Ok(Page { rows: names.collect(), next })
 }
@@ -310,22 +331,35 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     let (drafts, report) = (Drafts::default(), Report::default());
     let mut writer = Writer { client, args, folder, layout, drafts, report };
     let bar = output::spinner(String::new());
-    let (mut pages, mut listed) = (Vec::new(), 0);
+    let (mut pages, mut listed, mut dropped) = (Vec::new(), 0, BTreeMap::new());
     for rows in list_all(client, args, &parts).await? {
         listed += rows.len();
         let mut wanted = Vec::new();
-        for Row { name, state, needs_request } in rows {
+        for Row { name, state, needs_request, is_replaced } in rows {
+            let plain = writer.layout.plain(&name);
+            if is_replaced {
+                dropped.entry(name).or_insert(true);
+                continue;
+            }
+            // A file that is there may be of the task that this one replaces.
+            let may_be_stale = plain != name && folder.join(plain).exists();
+            if plain != name {
+                dropped.insert(plain.to_owned(), state == TaskState::Skipped);
+            }
             writer.layout.add(&name);
             let is_made = matches!(state, TaskState::Local | TaskState::Saved);
             if state != TaskState::Accepted && !(is_made && args.provisional) {
                 writer.report.unfinished += u64::from(state != TaskState::Skipped);
-            } else if needs_request && args.priority.is_none() {
+            } else if needs_request && args.priority.is_none() && !may_be_stale {
                 writer.report.on_request += 1;
             } else {
                 wanted.push(name);
             }
         }
         pages.push(wanted);
+    }
+    for (name, _) in dropped.iter().filter(|(_, is_dropped)| **is_dropped) {
+        writer.expect_no_file(name);
     }
     if listed == 0 {
         return Err(match &args.plan {
@@ -467,6 +501,7 @@ impl Writer<'_> {
                     ReadOutcome::Read(Content { empty: true, .. }) => {
                         any_read = true;
                         self.report.empty += 1;
+                        self.expect_no_file(&name);
                         continue;
                     }
                     ReadOutcome::Read(content) => {
@@ -503,6 +538,15 @@ impl Writer<'_> {
             self.drafts.publish()?;
         }
         Ok(absent)
+    }
+
+    /// Nothing tells an outdated result from a file of the planner's own, so neither is deleted.
+    fn expect_no_file(&mut self, name: &str) {
+        let path = self.folder.join(self.layout.path(name, false).0);
+        if self.args.latest && path.exists() {
+            let cause = "is no result of the plan as it now stands; delete it";
+            self.report.failures.push(format!("{} {cause}", path.display()));
+        }
     }
 
     async fn stream(&mut self, name: &str) -> anyhow::Result<()> {

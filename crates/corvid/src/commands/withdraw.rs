@@ -27,6 +27,14 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let action = Action::Withdraw { reason: args.reason, successor: args.successor };
-        orders::show(output, &args.tasks.order(client, action).await?, "withdrew")
+        let ordered = args.tasks.order(client, action).await?;
+        let query = corvid_api::PlanQuery { plan: ordered.plan.clone(), stale: true };
+        for part in client.revisions(&query).await.into_iter().flat_map(|view| view.answer.parts) {
+            if part.plan != ordered.plan && !part.tag.is_empty() {
+                output
+                    .note(format!("The results of the revision {} are not withdrawn.", part.name));
+            }
+        }
+        orders::show(output, &ordered, "withdrew")
     })
 }

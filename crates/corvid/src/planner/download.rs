@@ -39,15 +39,27 @@ pub async fn open(
     }
 }
 
+/// What revisions have put in the name's place. It waits for a node that is catching up.
+pub async fn latest(client: &Client, query: &NameQuery, timeout: Millis) -> Result<String, Error> {
+    let mut patience = Patience::new(Some(timeout));
+    loop {
+        match client.latest(query).await {
+            Err(error) if error.code() == Some(Code::CatchingUp) && patience.pause().await => {}
+            view => return Ok(view?.answer),
+        }
+    }
+}
+
 /// Waits for the full result or else the fullest edition, and takes a lesser one when the time is up.
 /// Gives `None` for the full result.
 pub async fn best_edition(
     client: &Client,
     output: Output,
-    query: &NameQuery,
+    read: &GetQuery,
     timeout: Millis,
     priority: Option<u8>,
 ) -> Result<Option<Edition>, Error> {
+    let query = &NameQuery { name: read.name.clone(), stale: read.stale };
     let (mut patience, mut waiting) = (Patience::new(Some(timeout)), None);
     let editions = loop {
         let editions = match client.editions(query).await {
@@ -56,6 +68,10 @@ pub async fn best_edition(
             }
             view => view?.answer,
         };
+        if let Some(withdrawal) = editions.withdrawn.as_ref().filter(|_| !read.withdrawn) {
+            let message = format!("{} {}", read.name, withdrawal.phrase(&read.name));
+            return Err(Problem::new(Code::Withdrawn, message).into());
+        }
         if editions.best.is_some() && editions.best == editions.best_here {
             break editions;
         }

@@ -32,6 +32,7 @@ pub async fn make_edition(
     author: Author,
     Query(NameQuery { name, .. }): Query<NameQuery>,
 ) -> Result<Json<Edition>> {
+    let name = api.inspect(move |node| node.latest(&name)).await??;
     let query = NameQuery { name: name.clone(), stale: true };
     let task = api.inspect(move |node| {
         let unknown = || refuse(Code::Unknown, format!("this node knows no task {name:?}"));
@@ -72,7 +73,9 @@ impl Api {
             let (best, best_here) = choose(node, &name, &reports);
             let next_in_s = node.next_edition(&name).map(|at| view::seconds_until(node, at));
             let editions = reports.into_iter().map(|report| describe(node, report)).collect();
-            Ok(Editions { editions, next_in_s, best, best_here })
+            let withdrawn = node.producer(&name).and_then(|task| node.withdrawal(task));
+            let withdrawn = withdrawn.map(|found| view::withdrawal(node, found));
+            Ok(Editions { editions, next_in_s, best, best_here, withdrawn })
         })
         .await
     }

@@ -17,7 +17,7 @@ use corvid_core::plan::{MAX_PRIORITY, Plan, check_name};
 
 use super::authors::Author;
 use super::extract::{self, Posted, Query};
-use super::refusal::{Refused, Result, invalid, refuse};
+use super::refusal::{Result, invalid, refuse};
 use super::{Api, view};
 use crate::handle::Stopped;
 
@@ -46,16 +46,46 @@ pub async fn order(
         action => (check(action)?, None),
     };
     let all = Vec::from_iter([order.clone()].into_iter().chain(second.clone()));
-    if let Some(ordered) =
-        api.order_repeats(&query.plan, &request.tasks, all.clone(), &author).await?
-    {
-        return Ok(Json(ordered));
-    }
-    let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
+    let repeats = api.order_repeats(&query.plan, &request.tasks, all, &author).await?;
+    let (of_repeats, shares) = match repeats {
+        Some((ordered, revised)) => (Some(ordered), Some(revised)),
+        // A withdrawal is for good, and may be meant for just the results that were replaced.
+        None if matches!(order, Order::Withdraw { .. }) => (None, None),
+        None => (None, api.successors(&query.plan, &request.tasks).await?),
+    };
+    let shares = shares.unwrap_or_else(|| vec![(query.plan, request.tasks)]);
+    // On a task of its own, so that a client which hangs up leaves no half of an order.
+    let giving = tokio::spawn(async move {
+        let mut chosen = Vec::new();
+        for (plan, tasks) in shares {
+            chosen.push(choose(&api, plan, tasks, &order).await?);
+        }
+        for (plan, tasks, _) in &chosen {
+            give(&api, &author, *plan, tasks.clone(), order.clone(), second.clone()).await?;
+        }
+        let sum = chosen.into_iter().map(|(.., ordered)| ordered).reduce(|sum, more| Ordered {
+            tasks: sum.tasks + more.tasks,
+            marked: sum.marked + more.marked,
+            too_late: sum.too_late + more.too_late,
+            ..sum
+        });
+        Ok(Json(of_repeats.or(sum).expect("a selection is never empty")))
+    });
+    giving.await.map_err(|_| Stopped)?
+}
+
+/// The tasks of one plan that an order is for, and what it will do to them.
+async fn choose(
+    api: &Api,
+    plan: String,
+    selection: Selection,
+    order: &Order,
+) -> Result<(PlanId, Vec<Range<u32>>, Ordered)> {
+    let take = move |node: &Inspector| view::defined_plan(node, &plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
     let stopping = matches!(order, Order::Cancel | Order::Retry).then(|| order.clone());
     let chosen = api.study(true, take, move |(plan, definition), _| {
-        let tasks = select(&definition, &request.tasks)?;
+        let tasks = select(&definition, &selection)?;
         let counts = plan.count(&tasks);
         let count = |stage| counts.get(&stage).copied().unwrap_or(0);
         // An order is a fact about tokens, so it would silently miss those that are not here.
@@ -74,30 +104,36 @@ pub async fn order(
         let ordered = Ordered { plan: id, tasks: changed, marked, too_late, left_out };
         Ok((plan.id, tasks, ordered))
     });
-    let (plan, tasks, ordered) = chosen.await?.answer?;
-    // On a task of its own, so that a client which hangs up leaves no half of an order.
-    let giving = tokio::spawn(async move {
-        let _turn = api.ordering.lock().await;
-        let mut deeds = author.of_orders(&all, &tasks);
-        if let Some(second) = second {
-            // A start can finish only one order that was begun, so these two share one commit.
-            let both =
-                [order, second].map(|order| Command::Order { plan, tasks: tasks.clone(), order });
-            return api.on_record(plan, both.into(), deeds).await.map(drop);
-        }
-        let part = |tasks| Command::Order { plan, tasks, order: order.clone() };
-        let mut commands = Vec::from_iter(slices(plan, tasks.clone()).into_iter().map(part));
-        if commands.len() > 1 {
-            commands.insert(0, Command::BeginOrder { plan, tasks, order });
-            commands.push(Command::EndOrder);
-        }
-        for command in commands {
-            api.on_record(plan, vec![command], std::mem::take(&mut deeds)).await?;
-        }
-        Ok::<_, Refused>(())
-    });
-    giving.await.map_err(|_| Stopped)??;
-    Ok(Json(ordered))
+    chosen.await?.answer
+}
+
+async fn give(
+    api: &Api,
+    author: &Author,
+    plan: PlanId,
+    tasks: Vec<Range<u32>>,
+    order: Order,
+    second: Option<Order>,
+) -> Result<()> {
+    let all = Vec::from_iter([order.clone()].into_iter().chain(second.clone()));
+    let _turn = api.ordering.lock().await;
+    let mut deeds = author.of_orders(&all, &tasks);
+    if let Some(second) = second {
+        // A start can finish only one order that was begun, so these two share one commit.
+        let both =
+            [order, second].map(|order| Command::Order { plan, tasks: tasks.clone(), order });
+        return api.on_record(plan, both.into(), deeds).await.map(drop);
+    }
+    let part = |tasks| Command::Order { plan, tasks, order: order.clone() };
+    let mut commands = Vec::from_iter(slices(plan, tasks.clone()).into_iter().map(part));
+    if commands.len() > 1 {
+        commands.insert(0, Command::BeginOrder { plan, tasks, order });
+        commands.push(Command::EndOrder);
+    }
+    for command in commands {
+        api.on_record(plan, vec![command], std::mem::take(&mut deeds)).await?;
+    }
+    Ok(())
 }
 
 /// Run tasks again as a new plan
@@ -115,6 +151,13 @@ pub async fn redo(
     Posted(Redo { tasks, name, reading }): Posted<Redo>,
 ) -> Result<Json<Submitted>> {
     check_name(&name)?;
+    let asked = query.plan.clone();
+    let id = api.inspect(move |node| view::find_plan(node, &asked)).await??.id.to_string();
+    if api.successors(&id, &tasks).await?.iter().flatten().any(|(plan, _)| *plan != id) {
+        return Err(invalid(
+            "revisions have replaced some of these tasks; revise the plan again instead",
+        ));
+    }
     let _turn = api.bulk_turn().await;
     let fleet = api.handle.fleet().clone();
     let take = move |node: &Inspector| {
@@ -212,9 +255,11 @@ pub fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
         Selection::Names(names) if names.is_empty() => Err(invalid("the order names no task")),
         Selection::Names(names) => {
             let mut indices = Vec::new();
+            let tag = plan.def().revision().map(|revision| &revision.tag);
             for name in names {
-                let named =
-                    plan.producer(name).map_or_else(|| plan.outputs_of(name), |it| vec![it]);
+                let task =
+                    plan.producer(name).or_else(|| plan.producer(&format!("{name}{}", tag?)));
+                let named = task.map_or_else(|| plan.outputs_of(name), |it| vec![it]);
                 if named.is_empty() {
                     return Err(none(format!("{name:?}")));
                 }

@@ -27,6 +27,7 @@ use crate::handle::{Handle, on_disk};
         ("corvid-state" = String, description = "The dataset's state, as a listing gives it"),
         ("corvid-provisional" = bool, description = "Whether it is a result that is not yet accepted"),
         ("corvid-empty" = bool, description = "Whether its task had nothing to do, so that the bytes are only a marker"),
+        ("corvid-revised" = bool, description = "Whether a revision has replaced it"),
         ("corvid-tree" = bool, description = "Whether the bytes are the archive of a folder"),
         ("corvid-withdrawn" = bool, description = "Whether it, or what it was built on, was withdrawn"),
         ("corvid-flagged" = bool, description = "Whether its name has a flag"),
@@ -43,9 +44,11 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
     let opened = api.inspect(move |node| {
         note_read(&handle, node, &query.name);
         let (content, extent) = admit(node, &query, query.provisional || query.hash.is_some())?;
-        Ok::<_, Refused>((content, Box::pin(handle.read(extent)?)))
+        let is_revised = node.producer(&query.name).is_some()
+            && node.latest(&query.name).ok() != Some(query.name);
+        Ok::<_, Refused>((content, is_revised, Box::pin(handle.read(extent)?)))
     });
-    let (content, mut chunks) = opened.await??;
+    let (content, is_revised, mut chunks) = opened.await??;
     // Most datasets are one chunk, so their damage can still be told in words.
     let first = chunks.next().await.transpose()?;
     let described = [
@@ -57,6 +60,7 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
         (headers::STATE, content.state.as_str().to_owned()),
         (headers::PROVISIONAL, content.provisional.to_string()),
         (headers::EMPTY, content.empty.to_string()),
+        (headers::REVISED, is_revised.to_string()),
         (headers::TREE, content.tree.to_string()),
         (headers::WITHDRAWN, content.withdrawn.to_string()),
         (headers::FLAGGED, content.flagged.to_string()),

@@ -46,14 +46,14 @@ pub fn find(node: &Inspector, key: &str) -> Result<Option<NamedRepeats>> {
 
 impl Api {
     /// Gives `None`, and does nothing, unless `name` stands for such repeats. The selection names
-    /// tasks as the first of them does.
+    /// tasks as the first of them does. Also gives the tasks that revisions have put in their place.
     pub async fn order_repeats(
         &self,
         name: &str,
         selection: &Selection,
         orders: Vec<Order>,
         author: &Author,
-    ) -> Result<Option<Ordered>> {
+    ) -> Result<Option<(Ordered, Vec<(String, Selection)>)>> {
         let (key, selection, fleet) =
             (name.to_owned(), selection.clone(), self.handle.fleet().clone());
         let take = move |node: &Inspector| find(node, &key);
@@ -64,9 +64,18 @@ impl Api {
             let first = first.expect("a name stands only for repeats that the plan has");
             let tasks = orders::select(&first.map_err(invalid)?, &selection)?;
             let repeat = current.def().repeat().expect("it is of a standing plan");
-            Result::Ok(Some((id, repeat.name.clone(), repeats.numbers, tasks)))
+            Result::Ok(Some((id, repeat.name.clone(), repeats.numbers, tasks, repeats.made)))
         });
-        let Some((plan, standing, numbers, tasks)) = chosen.await?.answer? else { return Ok(None) };
+        let Some((plan, standing, numbers, tasks, made)) = chosen.await?.answer? else {
+            return Ok(None);
+        };
+        let named = Selection::Ranges(tasks.iter().map(|it| [it.start, it.end]).collect());
+        let mut revised = Vec::new();
+        for repeat in made.iter().map(ToString::to_string) {
+            // A fork or a dropped task in one repeat must not keep the order from the others.
+            let shares = self.successors(&repeat, &named).await.ok().flatten();
+            revised.extend(shares.into_iter().flatten().filter(|(plan, _)| *plan != repeat));
+        }
         let count = tasks.iter().map(|tasks| tasks.len() as u32).sum();
         let mut deeds = author.of_orders(&orders, &tasks);
         deeds.iter_mut().for_each(|deed| deed.repeats = Some([*numbers.start(), *numbers.end()]));
@@ -79,6 +88,8 @@ impl Api {
             Reply::LeftOut(missed) => missed.into_iter().map(spell).collect(),
             _ => Vec::new(),
         };
-        Ok(Some(Ordered { plan: name.to_owned(), tasks: count, marked: 0, too_late: 0, left_out }))
+        let ordered =
+            Ordered { plan: name.to_owned(), tasks: count, marked: 0, too_late: 0, left_out };
+        Ok(Some((ordered, revised)))
     }
 }

@@ -1,19 +1,23 @@
 //! Correcting a plan, and following its corrections.
 
+use std::collections::{BTreeSet, HashSet};
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use corvid_api::{
-    Code, Follower, NameQuery, Part, PlanQuery, ReviseQuery, Revised, Revisions, View, words,
+    Code, Follower, NameQuery, Part, PlanQuery, ReviseQuery, Revised, Revisions, Selection, View,
+    words,
 };
-use corvid_core::node::inspect::{Inspector, Kin};
+use corvid_core::ledger::runs::ranges_of;
+use corvid_core::node::inspect::{Inspector, Kin, Latest};
 use corvid_core::plan::{self, Fork, Plan};
 
 use super::authors::Author;
 use super::extract::{self, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::view::{self, Answer};
-use super::{Api, plans};
+use super::{Api, orders, plans};
 
 /// Correct a plan
 ///
@@ -112,6 +116,71 @@ pub async fn revisions(
 pub async fn latest(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<String> {
     extract::check_names(std::slice::from_ref(&query.name))?;
     api.view(query.stale, move |node| Ok(node.latest(&query.name)?)).await
+}
+
+impl Api {
+    /// The tasks that now stand for these, by the ids of their plans. `None` unless the plan was revised.
+    pub async fn successors(
+        &self,
+        plan: &str,
+        tasks: &Selection,
+    ) -> Result<Option<Vec<(String, Selection)>>> {
+        let (plan, selection) = (plan.to_owned(), tasks.clone());
+        let take = move |node: &Inspector| {
+            let (state, first) = view::defined_plan(node, &plan)?;
+            let kin =
+                node.kin(state.id, None).filter(|kin| kin.first == state.id && !kin.is_alone());
+            Ok(kin.zip(Some(first)))
+        };
+        let found = self.study(true, take, move |revised, _| {
+            revised.map(|(kin, first)| select_latest(&kin, &first, &selection)).transpose()
+        });
+        found.await?.answer
+    }
+}
+
+fn select_latest(
+    kin: &Kin,
+    first: &Plan,
+    selection: &Selection,
+) -> Result<Vec<(String, Selection)>> {
+    let none = |what: &str| {
+        refuse(Code::Unknown, format!("as revised, plan {} has {what}", first.def().name))
+    };
+    let mut latest = kin.latest()?;
+    match selection {
+        Selection::All => {}
+        Selection::Prefix(prefix) => latest.retain(|it| it.plain.starts_with(prefix)),
+        Selection::Ranges(_) => {
+            let indices: HashSet<u32> =
+                orders::select(first, selection)?.into_iter().flatten().collect();
+            latest.retain(|it| {
+                first.producer(&it.plain).is_some_and(|index| indices.contains(&index))
+            });
+        }
+        Selection::Names(names) => {
+            let mut wanted = BTreeSet::new();
+            for name in names {
+                let outputs = first.outputs_of(name);
+                wanted.extend(outputs.is_empty().then(|| name.clone()));
+                wanted.extend(outputs.into_iter().map(|task| first.name(task)));
+            }
+            latest.retain(|it| wanted.remove(&it.plain) | wanted.remove(&it.name));
+            if let Some(name) = wanted.first() {
+                return Err(none(&format!("no task {name:?}")));
+            }
+        }
+    }
+    if latest.is_empty() {
+        return Err(none("none of those tasks"));
+    }
+    latest.sort_unstable_by_key(|it| it.task);
+    let share = |tasks: &[Latest]| {
+        let ranges = ranges_of(tasks.iter().map(|it| it.task.index));
+        let ranges = ranges.iter().map(|it| [it.start, it.end]).collect();
+        (tasks[0].task.plan.to_string(), Selection::Ranges(ranges))
+    };
+    Ok(latest.chunk_by(|a, b| a.task.plan == b.task.plan).map(share).collect())
 }
 
 fn kin(node: &Inspector, plan: &str, file: Option<&Plan>) -> Result<Kin> {
