@@ -4,6 +4,7 @@ and CORVID to the program.
 `cargo test -p corvid --test planner -- --ignored python` provides them.
 """
 
+import array
 import contextlib
 import io
 import itertools
@@ -139,6 +140,19 @@ class ClientTest(unittest.TestCase):
             got, is_dull = self.node.get(event["name"]), event["name"] != "drill/crater"
             self.assertEqual([event["empty"], got.empty, not got.data], [is_dull] * 3)
 
+    def test_a_plan_may_hold_ranges_and_arrays_and_a_flaw_names_its_task(self):
+        task = {**example.PLAN["tasks"][0], "inputs": ["never"]}
+        each = {"i": range(3), "k": array.array("i", [5, 7])}
+        tasks = [
+            {**task, "name": f"many/{n}/{{i}}/{{k}}", "each": each} for n in range(500)
+        ]
+        self.assertEqual(
+            self.node.check({"tasks": tasks, "name": "many"})["tasks"], 3000
+        )
+        tasks[321]["deadline"] = "soon"
+        with self.assertRaisesRegex(Refused, r"^tasks\[321\]: .*soon"):
+            self.node.check({"tasks": tasks, "name": "many"})
+
     def test_taking_over_a_plan_of_this_node_changes_nothing(self):
         task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}
         self.node.submit({"name": "mine", "tasks": [task]})
@@ -170,6 +184,9 @@ class ClientTest(unittest.TestCase):
             subprocess.run(put, check=True, capture_output=True)
             self.assertEqual(self.node.get("trees/two").hash, stored["hash"])
             self.assertTrue(self.node.get("trees/one").tree)
+            self.assertLess(len(repr(self.node.get("trees/one"))), 500)
+            self.assertEqual(self.node.get("trees/one//a/c/d").data, b"a/c/d")
+            self.assertRaises(FileNotFoundError, self.node.get, "trees/one//a/c")
             self.node.put("trees/file", folder / "a.txt")
             (folder / "link").symlink_to("a")
             with self.assertRaisesRegex(ValueError, "is a link"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import http.client
 import json
 import os
@@ -13,7 +14,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, Literal, Self, cast
 from urllib.parse import quote, urlencode
 
-from corvid import tree
+from corvid import plans, tree
 from corvid.model import (
     Checked,
     Content,
@@ -46,6 +47,7 @@ from corvid.model import (
 from corvid.upload import Upload
 
 FEED_WAIT_MS = 30_000
+RESTART_S = 60
 # How long a node may be silent: until the call's `timeout` is up, within these bounds.
 LEAST_SILENCE_S, MOST_SILENCE_S = 10, 60
 # A node may be silent for longer while it syncs a large put, at no less than this rate.
@@ -70,6 +72,7 @@ class Client:
     def __init__(self, address: str, credential: str, *, stale: bool = False) -> None:
         """With `stale`, the node answers even while it is catching up."""
         self._address = address
+        self._find_address: Callable[[], str] = functools.partial(str, address)
         self._headers = {"Authorization": f"Bearer {credential.strip()}"}
         author = os.environ.get("CORVID_AUTHOR") or os.environ.get("USER", "")
         self._headers["Corvid-Author"] = quote(author)
@@ -86,10 +89,13 @@ class Client:
     def of_node(cls, folder: str | Path, *, stale: bool = False) -> Self:
         """A client for the node on this machine whose `node.toml` is in `folder`."""
         api = tomllib.loads(Path(folder, "node.toml").read_text("utf-8"))["api"]
-        address = api.get("listen", "127.0.0.1:7420")
-        if address.endswith(":0"):
-            address = Path(folder, api["address_file"]).read_text().strip()
-        return cls(address, Path(folder, api["credential"]).read_text(), stale=stale)
+        client = cls(
+            _address(folder, api),
+            Path(folder, api["credential"]).read_text(),
+            stale=stale,
+        )
+        client._find_address = functools.partial(_address, folder, api)
+        return client
 
     def put(
         self,
@@ -161,8 +167,10 @@ class Client:
         or it is not yet compared with the accepted one. A `priority` of 0 to 9 orders the fetch
         on every link, and makes it stand for a week. With `best`, the fullest edition will do
         while there is no full result, and the answer's `edition` says what it lacks.
-        `latest` reads what revisions have put in the name's place.
+        `latest` reads what revisions have put in the name's place. `NAME//PATH` gives one
+        file of a folder, with the folder's hash.
         """
+        name, is_inside, path = name.partition("//")
         name = self.latest(name) if latest else name
         plain = name
         edition = (
@@ -185,13 +193,18 @@ class Client:
             ranked = {} if priority is None else {"priority": priority}
             node.call("POST", "data/fetch", body={"names": [name], **ranked})
         empty = headers.get("corvid-empty") == "true"
+        is_tree = headers["corvid-tree"] == "true"
+        if is_inside and not empty:
+            if not is_tree:
+                raise NotADirectoryError(f"{name} is not a folder")
+            data, is_tree = tree.extract(data, path), False
         return Content(
             data=b"" if empty else data,
             empty=empty,
             hash=headers["corvid-hash"],
             state=cast(State, headers["corvid-state"]),
             provisional=headers["corvid-provisional"] == "true",
-            tree=headers["corvid-tree"] == "true",
+            tree=is_tree,
             withdrawn=headers["corvid-withdrawn"] == "true",
             flagged=headers.get("corvid-flagged") == "true",
             edition=edition,
@@ -464,11 +477,12 @@ class Client:
         """Yields results as they become readable here, for ever. One may come twice.
 
         If the node no longer has some events, this calls `missed`, which should list
-        the tasks, and goes on. Without it, this raises `RuntimeError`.
+        the tasks, and goes on. Without it, this raises `RuntimeError`. That goes for a
+        restart of the node too, which is waited for, for up to a minute.
         """
         cursor = None
         while True:
-            page = self.call("GET", "feed", {"cursor": cursor, "wait_ms": FEED_WAIT_MS})
+            page = self._feed_page(cursor)
             if page["missed"]:
                 if missed is None:
                     raise RuntimeError("the feed has moved on; list the tasks instead")
@@ -493,6 +507,19 @@ class Client:
         if timeout is not None:
             hurried._deadline = time.monotonic() + timeout
         return hurried
+
+    def _feed_page(self, cursor: str | None) -> Any:
+        # The first page comes at once, so that a wrong address is not taken for a restart.
+        query = {"cursor": cursor, "wait_ms": FEED_WAIT_MS if cursor else 0}
+        pauses = _attempts(RESTART_S, "the node has not come back")
+        while True:
+            try:
+                return self.call("GET", "feed", query)
+            except (OSError, http.client.HTTPException, Refused) as error:
+                if not cursor or getattr(error, "code", "unavailable") != "unavailable":
+                    raise
+            next(pauses)
+            self._address = self._find_address()
 
     def _latest_tasks(self, plan: str, filters: Mapping[str, object]) -> Iterator[Task]:
         for part in self.revisions(plan)["answer"]["parts"]:
@@ -529,11 +556,17 @@ class Client:
     def _send_plan(
         self, path: str, plan: Mapping[str, Any] | str | Path, /, **query: object
     ) -> Any:
-        if isinstance(plan, Mapping):
-            file, text = "plan.json", json.dumps(dict(plan)).encode()
-        else:
-            file, text = Path(plan).name, Path(plan).read_bytes()
-        return self._json("POST", path, {"file": file, **query}, text)
+        if not isinstance(plan, Mapping):
+            file = Path(plan)
+            return self._json(
+                "POST", path, {"file": file.name, **query}, file.read_bytes()
+            )
+        try:
+            return self._json(
+                "POST", path, {"file": plans.FILE, **query}, plans.encode(plan)
+            )
+        except Refused as refused:
+            raise Refused(refused.code, plans.explain(str(refused))) from None
 
     def _order(self, plan: str, names: Sequence[str] | None, action: object) -> Ordered:
         order = {"tasks": _selection(names), "action": action}
@@ -612,6 +645,14 @@ class Client:
                 problem = json.loads(data)
                 raise Refused(problem["code"], problem["message"])
         return response.headers, data
+
+
+def _address(folder: str | Path, api: Mapping[str, str]) -> str:
+    """A node that listens on any free port has another at each start."""
+    address = api.get("listen", "127.0.0.1:7420")
+    if address.endswith(":0"):
+        return Path(folder, api["address_file"]).read_text().strip()
+    return address
 
 
 def _selection(names: Sequence[str] | None) -> object:

@@ -1,6 +1,6 @@
 """The API's answers. A test holds each TypedDict to the node's OpenAPI document."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, Literal, TypedDict, TypeVar
 
 T = TypeVar("T")
@@ -360,7 +360,7 @@ class FeedEvent(TypedDict):
 class Content:
     """A dataset's bytes. A tree of files is a tar archive, and an `empty` result has none."""
 
-    data: bytes
+    data: bytes = field(repr=False)
     hash: str
     state: State
     provisional: bool

@@ -1,8 +1,10 @@
 """A folder as the one archive that `corvid put` makes of it, so both give one hash."""
 
 import hashlib
+import io
 import os
 import stat
+import tarfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -90,3 +92,14 @@ def _header(name: bytes, kind: bytes, mode: int, size: int) -> bytes:
     tail = kind + bytes(NAME_BYTES) + b"ustar  \0"
     checksum = b"%07o\0" % sum(head + b" " * 8 + tail)
     return (head + checksum + tail).ljust(BLOCK, b"\0")
+
+
+def extract(archive: bytes, path: str) -> bytes:
+    """One file of a folder's archive."""
+    with tarfile.open(
+        fileobj=io.BytesIO(archive), mode="r:", encoding="utf-8"
+    ) as folder:
+        for member in folder:
+            if member.name == path and (file := folder.extractfile(member)):
+                return file.read()
+    raise FileNotFoundError(f"the folder has no file {path!r}")
