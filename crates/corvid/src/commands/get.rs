@@ -1,3 +1,5 @@
+mod following;
+
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::path::{Path, PathBuf};
@@ -53,6 +55,9 @@ pub struct Args {
     /// Read what revisions have put in place of the result, or of the plan's, under the plain names
     #[arg(long)]
     latest: bool,
+    /// With --plan: go on writing results as they are accepted, until no more can come
+    #[arg(long, requires = "plan", conflicts_with_all = ["name", "provisional"])]
+    follow: bool,
     /// Choose one side of a flagged name, by its hash or the start of it
     #[arg(long, conflicts_with_all = ["plan", "prefix"])]
     hash: Option<String>,
@@ -201,7 +206,7 @@ async fn name_full_disk(client: &Client, output: Output) {
     view.iter().filter_map(|view| output::full_disk(&view.as_of)).for_each(|it| output.note(it));
 }
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct Report {
     /// Accepted results, and raw data, that are now in the folder.
     accepted: u64,
@@ -326,13 +331,44 @@ async fn await_plan(client: &Client, args: &Args, plan: &str) -> anyhow::Result<
 
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
     let parts = parts(client, output, args).await?;
+    let report = match args.plan.as_ref().filter(|_| args.follow) {
+        Some(plan) => following::follow(client, args, plan, folder).await?,
+        None => {
+            write_many(client, args, &parts, folder, Report::default(), &mut HashSet::new()).await?
+        }
+    };
+    let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
+    if report.elsewhere > 0 {
+        name_full_disk(client, output).await;
+    }
+    show(output, &report, noun, folder)?;
+    if args.plan.is_none() {
+        output.note("These are the datasets on this node. Other nodes may have more.");
+    }
+    Ok(match report {
+        _ if !report.failures.is_empty() || report.withdrawn > 0 => Exit::Failed,
+        Report { unfinished: 0, elsewhere: 0, .. } => Exit::Done,
+        _ if args.follow => Exit::Failed,
+        _ => Exit::NotYet,
+    })
+}
+
+/// Adds to the `report` on the names that are `done`, and to those if the plan is followed.
+async fn write_many(
+    client: &Client,
+    args: &Args,
+    parts: &[Part],
+    folder: &Path,
+    report: Report,
+    done: &mut HashSet<String>,
+) -> anyhow::Result<Report> {
     let tags = parts.iter().map(|part| part.tag.clone()).filter(|tag| !tag.is_empty()).collect();
     let layout = Layout { taken: HashSet::new(), suffix: ".result".into(), tags };
-    let (drafts, report) = (Drafts::default(), Report::default());
+    let (drafts, report) = (Drafts::default(), Report { unfinished: 0, on_request: 0, ..report });
     let mut writer = Writer { client, args, folder, layout, drafts, report };
     let bar = output::spinner(String::new());
     let (mut pages, mut listed, mut dropped) = (Vec::new(), 0, BTreeMap::new());
-    for rows in list_all(client, args, &parts).await? {
+    for rows in list_all(client, args, parts).await? {
         listed += rows.len();
         let mut wanted = Vec::new();
         for Row { name, state, needs_request, is_replaced } in rows {
@@ -352,13 +388,15 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
                 writer.report.unfinished += u64::from(state != TaskState::Skipped);
             } else if needs_request && args.priority.is_none() && !may_be_stale {
                 writer.report.on_request += 1;
-            } else {
+            } else if !done.contains(&name) {
                 wanted.push(name);
             }
         }
         pages.push(wanted);
     }
-    for (name, _) in dropped.iter().filter(|(_, is_dropped)| **is_dropped) {
+    for (name, _) in
+        dropped.iter().filter(|(name, is_dropped)| **is_dropped && done.insert((*name).clone()))
+    {
         writer.expect_no_file(name);
     }
     if listed == 0 {
@@ -367,6 +405,7 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
             None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
         });
     }
+    let tried = if args.follow { pages.concat() } else { Vec::new() };
     // What an earlier command wrote at a path that others now need goes first, the outermost first.
     let is_in_the_way = |name: &mut String| {
         writer.layout.path(name, false).1 && folder.join(writer.layout.plain(name)).exists()
@@ -384,7 +423,7 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
         bar.set_message(format!("{} written", writer.report.accepted + writer.report.provisional));
     }
     let mut patience = Patience::new(Some(args.timeout));
-    while !elsewhere.is_empty() && patience.pause().await {
+    while !elsewhere.is_empty() && !args.follow && patience.pause().await {
         for names in &mut elsewhere {
             let lacked = names.len();
             *names = writer.write(std::mem::take(names)).await?;
@@ -403,19 +442,9 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     let report = Report { elsewhere: elsewhere.concat().len() as u64, ..writer.report };
     // Their owner may release the fleet's copies next.
     writer.drafts.sync()?;
-    let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
-    if report.elsewhere > 0 {
-        name_full_disk(client, output).await;
-    }
-    show(output, &report, noun, folder)?;
-    if args.plan.is_none() {
-        output.note("These are the datasets on this node. Other nodes may have more.");
-    }
-    Ok(match report {
-        _ if !report.failures.is_empty() || report.withdrawn > 0 => Exit::Failed,
-        Report { unfinished: 0, elsewhere: 0, .. } => Exit::Done,
-        _ => Exit::NotYet,
-    })
+    let absent: HashSet<_> = elsewhere.into_iter().flatten().collect();
+    done.extend(tried.into_iter().filter(|name| !absent.contains(name)));
+    Ok(report)
 }
 
 fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {

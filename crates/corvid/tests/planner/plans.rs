@@ -272,3 +272,25 @@ fn an_ended_lease_is_not_blamed_for_a_missing_input() {
     let why = basin.until("r1", "why map --json", has_ended).says("the input raw/r2/a");
     assert!(!why.mentions("may claim"), "{why:?}");
 }
+
+#[test]
+fn a_follower_writes_results_as_they_come_and_ends_when_no_more_can() {
+    let basin = Basin::of(3);
+    basin.submit("r1", "sol", &CHAIN).exits(0);
+    std::thread::scope(|scope| {
+        let follower = scope.spawn(|| basin.run("r1", "get --plan sol -o out --follow"));
+        for i in 0..2 {
+            basin.put("r2", &format!("raw/{i}"), "rock");
+            basin.until("r1", "status sol", |_| basin.path(&format!("out/map/{i}")).exists());
+        }
+        assert!(!follower.is_finished());
+        basin.run("r1", "cancel sol mesh/2").exits(0);
+        follower
+            .join()
+            .unwrap()
+            .exits(1)
+            .says("4 accepted results")
+            .says("2 left out as unfinished");
+    });
+    basin.run("r1", "get --plan sol --prefix map/1 -o out --follow").exits(0);
+}
