@@ -77,6 +77,11 @@ impl Client {
         format!("{origin}/#{}", encoded.query().unwrap_or_default())
     }
 
+    /// The node's read-only credential.
+    pub async fn reader(&self) -> Result<String> {
+        json(self.request(Method::GET, &["reader"])).await
+    }
+
     pub async fn health(&self) -> Result<Health> {
         json(self.request(Method::GET, &["health"])).await
     }

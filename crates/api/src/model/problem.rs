@@ -17,6 +17,8 @@ pub enum Code {
     Invalid,
     /// The credential is missing or wrong.
     Unauthorized,
+    /// The credential is read-only.
+    Forbidden,
     /// This node knows nothing by that name.
     Unknown,
     /// The dataset is not on this node. Fetch it first.
@@ -52,6 +54,7 @@ impl Code {
         match self {
             Self::Invalid => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::Unknown | Self::NotHere => 404,
             Self::NameTaken | Self::Ambiguous => 409,
             Self::Withdrawn => 410,

@@ -38,6 +38,7 @@ mod node;
 mod nodes;
 mod pin;
 mod put;
+mod reader;
 mod redo;
 mod release;
 mod retire;
@@ -104,6 +105,7 @@ commands! {
 
     // Plans.
     Console => console,
+    Reader => reader,
     #[cfg(feature = "tools")]
     Check => check,
     Try => trial,

@@ -191,6 +191,6 @@ fn exit_for(code: Code) -> Exit {
         Code::Invalid | Code::Unknown | Code::NameTaken | Code::TooLarge => Exit::BadInput,
         Code::Ambiguous | Code::Withdrawn | Code::Full | Code::Damaged => Exit::Failed,
         Code::NotHere | Code::CatchingUp | Code::Incomplete => Exit::NotYet,
-        Code::Unauthorized | Code::Unavailable => Exit::Unreachable,
+        Code::Unauthorized | Code::Forbidden | Code::Unavailable => Exit::Unreachable,
     }
 }

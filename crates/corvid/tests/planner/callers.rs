@@ -98,3 +98,32 @@ fn a_put_that_has_gone_silent_gives_its_room_to_the_next() {
     silent.read_to_string(&mut answer).unwrap();
     assert!(answer.contains("stopped arriving"), "{answer}");
 }
+
+#[test]
+fn a_read_only_credential_reads_everything_and_changes_nothing() {
+    let basin = Basin::of(3);
+    basin.put("r2", "raw/a", "rock");
+    basin.submit("r1", "sol", &[("copy", "copy", "inputs = ['raw/a']")]).exits(0);
+    let secret = basin.run("r1", "reader").exits(0).out;
+    basin.write("guest", &secret);
+    let guest = |words| basin.run("r1", &format!("{words} --credential guest"));
+    for words in [
+        "wait sol",
+        "get raw/a",
+        "get --plan sol -o out",
+        "where copy",
+        "check plan.toml",
+        "cancel sol --dry-run",
+    ] {
+        guest(words).exits(0);
+    }
+    for words in ["cancel sol", "put raw/b guest", "release copy", "get absent --priority 9"] {
+        guest(words).exits(4).says("read-only");
+    }
+    let reading = ["fetch", "read", "lookup", "check", "preview"];
+    for call in calls(&basin.ask("GET /v1/openapi.json", "").1) {
+        let only_reads = call.starts_with("GET") || reading.iter().any(|end| call.ends_with(end));
+        assert_eq!(basin.http(&call, Some(secret.trim()), b"").0 != 403, only_reads, "{call}");
+    }
+    basin.run("r2", "status --credential guest").exits(4).says("not this node's");
+}

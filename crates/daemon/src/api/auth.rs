@@ -1,4 +1,4 @@
-//! Every call must present the node's credential.
+//! Every call must present the node's credential, or the read-only one that is derived from it.
 
 use std::path::Path;
 use std::{fs, io};
@@ -7,6 +7,7 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use axum::{Extension, Json};
 use corvid_api::Code;
 
 use super::door::Caller;
@@ -18,6 +19,24 @@ const SHORTEST: usize = 16;
 /// The credential's hash. Those compare in constant time, and hide the credential's length too.
 #[derive(Clone, Copy)]
 pub struct Credential(blake3::Hash);
+
+/// What a call's credential allows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Right {
+    Read,
+    Change,
+}
+
+/// The calls besides `GET` that a reader may make. Reading takes a fetch if the data is elsewhere.
+const READING_POSTS: [&str; 7] = [
+    "/v1/data/fetch",
+    "/v1/data/read",
+    "/v1/datasets/lookup",
+    "/v1/orders/preview",
+    "/v1/plans/check",
+    "/v1/releases/preview",
+    "/v1/revisions/preview",
+];
 
 impl Credential {
     pub fn load(path: &Path) -> io::Result<Self> {
@@ -33,27 +52,50 @@ impl Credential {
         Ok(Self(blake3::hash(secret)))
     }
 
-    fn admits(self, request: &Request) -> Option<bool> {
-        let (scheme, secret) =
-            request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        Some(scheme.eq_ignore_ascii_case("bearer") && blake3::hash(secret.as_bytes()) == self.0)
+    /// It needs no file of its own, tells nothing of the full one, and ends when that is replaced.
+    fn read_only(self) -> String {
+        let key = blake3::derive_key("corvid read-only credential", self.0.as_bytes());
+        format!("reader-{}", &blake3::Hash::from(key).to_hex()[..32])
+    }
+
+    fn right_of(self, scheme: &str, secret: &str) -> Option<Right> {
+        let shown =
+            scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(secret.as_bytes()))?;
+        if shown == self.0 {
+            return Some(Right::Change);
+        }
+        (shown == blake3::hash(self.read_only().as_bytes())).then_some(Right::Read)
     }
 }
 
 pub async fn require(
     State(credential): State<Credential>,
     ConnectInfo(caller): ConnectInfo<Caller>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    match credential.admits(&request) {
-        Some(true) => {
-            caller.trust();
-            Ok(next.run(request).await)
-        }
-        Some(false) => Err(refuse(Code::Unauthorized, "the credential is not this node's")),
-        None => {
-            Err(refuse(Code::Unauthorized, "send the header `Authorization: Bearer CREDENTIAL`"))
-        }
+    let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
+    let Some((scheme, secret)) = header.and_then(|header| header.split_once(' ')) else {
+        return Err(refuse(
+            Code::Unauthorized,
+            "send the header `Authorization: Bearer CREDENTIAL`",
+        ));
+    };
+    let Some(right) = credential.right_of(scheme, secret) else {
+        return Err(refuse(Code::Unauthorized, "the credential is not this node's"));
+    };
+    caller.trust();
+    let only_reads = request.method().is_safe() || READING_POSTS.contains(&request.uri().path());
+    if right == Right::Read && !only_reads {
+        return Err(refuse(Code::Forbidden, "the credential is read-only"));
     }
+    request.extensions_mut().insert(right);
+    request.extensions_mut().insert(credential);
+    Ok(next.run(request).await)
+}
+
+/// Give the node's read-only credential
+#[utoipa::path(get, path = "/v1/reader", responses((status = 200, body = String, content_type = "application/json")))]
+pub async fn reader(Extension(credential): Extension<Credential>) -> Json<String> {
+    Json(credential.read_only())
 }

@@ -185,6 +185,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(decrees::retire))
         .routes(routes!(why::why))
         .routes(routes!(feed::feed))
+        .routes(routes!(auth::reader))
         .routes(routes!(fleet::health))
         .routes(routes!(fleet::nodes))
         .routes(routes!(fleet::contacts))

@@ -18,8 +18,9 @@ use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
 use corvid_store::{Error, StagedBytes, Store};
 use futures_util::{StreamExt, stream};
 
+use super::auth::Right;
 use super::extract::{self, Binary, Posted, Query};
-use super::refusal::{Result, invalid};
+use super::refusal::{Result, invalid, refuse};
 use super::staging::Room;
 use super::{Api, archive};
 use crate::handle::on_disk;
@@ -206,8 +207,12 @@ pub async fn flush(State(api): State<Api>) -> Result<Json<Done>> {
 #[utoipa::path(post, path = "/v1/data/fetch", request_body = Names, responses((status = 200, body = Done)))]
 pub async fn fetch(
     State(api): State<Api>,
+    axum::Extension(right): axum::Extension<Right>,
     Posted(Names { names, priority }): Posted<Names>,
 ) -> Result<Json<Done>> {
+    if priority.is_some() && right == Right::Read {
+        return Err(refuse(Code::Forbidden, "a read-only credential cannot give a priority"));
+    }
     extract::check_names(&names)?;
     api.command(match priority {
         Some(priority) => Command::FetchAt(priority, names),
