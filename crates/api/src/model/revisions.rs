@@ -41,7 +41,7 @@ pub struct Follower {
 /// A plan as it stands after all revisions, its own and those of the plans that it reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Revisions {
-    /// Just the plan itself, if nothing has revised it.
+    /// The plan itself, and the revisions that have any of those tasks.
     pub parts: Vec<Part>,
     pub tasks: u32,
     pub progress: Stuck,

@@ -274,6 +274,10 @@ async fn parts(client: &Client, output: Output, args: &Args) -> anyhow::Result<V
     let revisions = client.revisions(&PlanQuery { plan, stale: args.freshness.stale }).await;
     if args.latest {
         return Ok(revisions?.answer.parts);
+    } else if let Err(fork) = &revisions
+        && fork.code() == Some(Code::Ambiguous)
+    {
+        output.note(format!("warning: {fork}"));
     } else if revisions.is_ok_and(|view| !view.answer.names().is_empty()) {
         output.note("Revisions have replaced some of these results; --latest writes those.");
     }

@@ -55,6 +55,15 @@ pub fn run(args: Args) -> Outcome {
                 }
                 answer => if_here(answer)?.filter(|it| !it.names().is_empty()),
             };
+            let mut prospects = Vec::new();
+            for part in revisions
+                .iter()
+                .flat_map(|it| &it.parts)
+                .filter(|it| !it.tag.is_empty() && it.plan != status.plan)
+            {
+                let outlook = client.outlook(&PlanQuery { plan: part.plan.clone(), stale }).await;
+                prospects.extend(if_here(outlook)?.map(|it| (part.name.clone(), it.total)));
+            }
             output.view(
                 &View { as_of, answer: Report { status, outlook, measured, revisions } },
                 |text, report| {
@@ -66,6 +75,9 @@ pub fn run(args: Args) -> Outcome {
                     }
                     let lines = report.outlook.iter().flat_map(|it| outlook::lines(it, &[]));
                     lines.for_each(|(label, line)| text.field(&label, line));
+                    for (name, total) in &prospects {
+                        text.field("revision", format!("{name}: {total}"));
+                    }
                     report.measured.iter().for_each(|it| describe_measured(text, it));
                 },
             )

@@ -10,7 +10,7 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE};
 use bytes::Bytes;
 use corvid_api::headers::LEAST_SIZE;
 use corvid_api::{
-    Done, Names, NewDataset, Pin, Pinned, PutOutcome, PutQuery, Stored, frames, limits,
+    Code, Done, Names, NewDataset, Pin, Pinned, PutOutcome, PutQuery, Stored, frames, limits,
 };
 use corvid_core::io::{Command, Reply};
 use corvid_core::ledger::decrees::Seal;

@@ -1,6 +1,6 @@
 //! Correcting a plan, and following its corrections.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::Json;
 use axum::body::Body;
@@ -89,7 +89,10 @@ pub async fn revisions(
     Query(PlanQuery { plan, stale }): Query<PlanQuery>,
 ) -> Answer<Revisions> {
     let take = move |node: &Inspector| kin(node, &plan, None);
-    let latest = api.study(stale, take, |kin, _| kin.latest_by_plan()).await?.answer?;
+    let (first, latest) =
+        api.study(stale, take, |kin, _| (kin.first, kin.latest_by_plan())).await?.answer;
+    let mut latest = latest?;
+    latest.entry(first).or_default();
     let take = move |node: &Inspector| {
         let (mut parts, mut states) = (Vec::new(), Vec::new());
         for (id, tasks) in latest {
@@ -128,12 +131,16 @@ impl Api {
         let (plan, selection) = (plan.to_owned(), tasks.clone());
         let take = move |node: &Inspector| {
             let (state, first) = view::defined_plan(node, &plan)?;
-            let kin =
-                node.kin(state.id, None).filter(|kin| kin.first == state.id && !kin.is_alone());
+            let kin = node.kin(state.id, None).filter(|kin| kin.first == state.id);
             Ok(kin.zip(Some(first)))
         };
         let found = self.study(true, take, move |revised, _| {
-            revised.map(|(kin, first)| select_latest(&kin, &first, &selection)).transpose()
+            let Some((kin, first)) = revised else { return Ok(None) };
+            let (parts, all) = (kin.latest_by_plan()?, 0..first.task_count());
+            if parts == BTreeMap::from([(kin.first, vec![all])]) {
+                return Ok(None);
+            }
+            select_latest(&kin, &first, &selection).map(Some)
         });
         found.await?.answer
     }
