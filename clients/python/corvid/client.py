@@ -514,12 +514,12 @@ class Client:
         pauses = _attempts(RESTART_S, "the node has not come back")
         while True:
             try:
+                self._address = self._find_address()
                 return self.call("GET", "feed", query)
             except (OSError, http.client.HTTPException, Refused) as error:
                 if not cursor or getattr(error, "code", "unavailable") != "unavailable":
                     raise
             next(pauses)
-            self._address = self._find_address()
 
     def _latest_tasks(self, plan: str, filters: Mapping[str, object]) -> Iterator[Task]:
         for part in self.revisions(plan)["answer"]["parts"]:

@@ -123,7 +123,11 @@ fn a_read_only_credential_reads_everything_and_changes_nothing() {
     let reading = ["fetch", "read", "lookup", "check", "preview"];
     for call in calls(&basin.ask("GET /v1/openapi.json", "").1) {
         let only_reads = call.starts_with("GET") || reading.iter().any(|end| call.ends_with(end));
-        assert_eq!(basin.http(&call, Some(secret.trim()), b"").0 != 403, only_reads, "{call}");
+        assert_eq!(
+            basin.http(&call, Some(&format!("Bearer {}", secret.trim())), b"").0 != 403,
+            only_reads,
+            "{call}"
+        );
     }
     basin.run("r2", "status --credential guest").exits(4).says("not this node's");
 }

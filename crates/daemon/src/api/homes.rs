@@ -33,6 +33,13 @@ pub async fn take_over(
         })
         .await?;
     let plan = found.0.answer;
-    api.on_record(plan, vec![Command::TakeOver(plan)], vec![author.of_plan(Act::TakeOver)]).await?;
+    let kin = api.inspect(move |node| node.kin(plan, None).filter(|kin| kin.first == plan)).await?;
+    let plans = [plan].into_iter().chain(kin.into_iter().flat_map(|kin| kin.revisions));
+    api.on_record(
+        plan,
+        plans.map(Command::TakeOver).collect(),
+        vec![author.of_plan(Act::TakeOver)],
+    )
+    .await?;
     Ok(Json(TakenOver { plan: plan.to_string() }))
 }

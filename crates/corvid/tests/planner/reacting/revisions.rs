@@ -136,6 +136,9 @@ fn orders_go_to_the_tasks_that_now_stand_for_the_named_ones() {
     assert_eq!([field("p", "state"), field("p@r1", "state")], ["cancelled", "waiting"]);
     basin.run("l1", "cancel p a c").exits(2).says("no task \"c\"");
     basin.run("l1", "redo p b --as q").exits(2).says("revise the plan again");
+    basin.until("r1", "tasks p@r1", |ran| ran.code == 0 && !ran.mentions("unknown"));
+    basin.run("r1", "takeover p").exits(0);
+    assert_eq!(basin.run("r1", "status p@r1 --json").json()["answer"]["homes"][0]["node"], "r1");
     basin.put("l1", "new", "rock");
     basin.run("l1", "edition b").exits(0).says("1 of 2 inputs");
     assert_eq!(basin.run("l1", "get b --best --latest").out, "rock");
