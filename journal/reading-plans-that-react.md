@@ -1,0 +1,66 @@
+# Reading and steering plans that react
+
+Outputs, [editions](editions.md), revisions and [gates](gates.md) are all made of ordinary tasks. That keeps the promises, but leaves
+the planner with tagged names, marker bytes and several plans for one file. This page is about how the commands hide that, and what it costs.
+
+## Decisions
+
+| Question | Chosen | What lost, and why |
+| --- | --- | --- |
+| How does the outlook say that it cannot tell? | As further limits, listed apart as `doubts`. Their tasks count toward `high` only | A share of "unknown" in each future: the same figures for a second path through the model |
+| How does a home know that a task runs? | A message after each load, only if a run lasts 5 minutes or more | A mark in the ledger would double the facts of every task. Inferring it from the load works only for a node with no queue |
+| What does `get --best` do if a fuller edition is on its way? | Waits until `--timeout`, then takes what is here and says so | Taking what is here at once makes `edition` followed by `get --best` give the old map |
+| How is a revised plan listed? | As index ranges of ordinary plans, which page as before | A listing by plain name needs a pass over all names for each of 20 pages |
+| Where does an order for a revised plan go? | To the tasks that now stand for the named ones. A withdrawal does not, since it is for good and often meant for the old results | At first orders went to the named plan alone. A tester found that `retry` then ran the replaced tasks, and `cancel` left the revision running |
+| What becomes of an outdated file in a download's folder? | It is fetched anew if it has a successor, and otherwise named as a failure | Deleting it: nothing tells it from the planner's own file. Leaving it: new previews stood beside old clouds, with exit 0 |
+| Where does a read-only credential come from? | A hash of the full one | A second file needs `init`, a setting and a restart on every node. The price is that both are revoked together |
+
+## Acceptance on real nodes
+
+One rover had 90 s at 250 kbit/s every 10 minutes, at 60 times the speed. Each case ran once. The tests in
+`crates/corvid/tests/planner/reacting` assert the order of arrival on such a link, so that they need no clock.
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| A 3 kB preview beside 24 MB is accepted in contact | 9 | 1, after 9 s |
+| One of 12 clouds of 2 MB, asked for between contacts, comes in | | the next |
+| The best of 12 meshes comes in contact | 6 or 8 | 1, with priority 9 or 7 against 3 to 6 |
+
+## Time for 200,000 tasks
+
+Seconds through the commands, with the test build on four real nodes. The machine was shared, at twice its cores' load, and each ran once.
+So only a factor of three or more means anything. *Rows* is a JSON file with one entry a task.
+
+| | `check` | `submit` | `status` | `get --plan`, nothing done | Python's `tasks` | `cancel` 9,999 names |
+| --- | --: | --: | --: | --: | --: | --: |
+| plain | 0.14 | 0.17 | 0.02 | 2.3 | 3.7 | 0.03 |
+| two outputs | 0.11 | 0.40 | 0.01 | 2.0 | 4.3 | 0.07 |
+| gates | 0.44 | 0.18 | 0.02 | 2.3 | 4.3 | 0.15 |
+| plain rows | 2.5 | 1.2 | 0.01 | 1.8 | 4.3 | 0.03 |
+| rows with two outputs | 10 | 4.0 | 0.02 | 2.5 | 4.2 | 0.18 |
+| rows with gates | 14 | 2.6 | 0.02 | 2.5 | 4.6 | 0.30 |
+
+| | templates | rows |
+| --- | --: | --: |
+| Revise one task | 0.8 | 1.6 |
+| Revise all, from Python | 2.1 | 4.7 |
+| `status` of a revised plan | 0.17 | 0.19 |
+| `edition` of a gather of 200 gathers | 0.7 | |
+| `get --best` of it, or Python's | 0.6 | |
+
+Four gaps were found and closed:
+
+| Gap | Before | After |
+| --- | --- | --- |
+| An edition kept its task's far deadline, and so queued behind 360 tasks of the backlog | 200 s | 14 s, for 22 s of work on two slots |
+| An order by the written name searched the templates for each name | 2.3 s | 0.07 s |
+| 100,000 rows with two outputs | refused | 4 s |
+| A gather with no edition counted as one lacking input | "41 of 21158" | "41 of 199800" |
+
+`check` of rows with outputs or gates is the worst that is left, and was not profiled.
+
+## A wrong guess
+
+The demo stalled in 2 of 10 runs once meshes had a gate, and the new rules were suspected. The rover had been cut off before the
+mineral library reached it. That race was old, but until then only unimportant tasks had needed the library. A gate makes all that its finding reads
+an input of everything behind it.
