@@ -43,9 +43,12 @@ pub struct Card<'a> {
 }
 
 impl Volume {
-    /// For a driver whose vault gives the volume whole.
     pub fn without_body(&self) -> Self {
         Self { cards: self.cards.clone(), body: Bytes::default() }
+    }
+
+    fn has_cards(&self) -> bool {
+        !self.cards.0.is_empty()
     }
 
     pub(super) fn add(&mut self, id: DossierId, note: &[u8], dossier: &Dossier) {
@@ -83,7 +86,7 @@ pub struct Cabinet(Arc<Mutex<Drawers>>);
 #[derive(Debug)]
 struct Drawers {
     vault: Arc<dyn Vault>,
-    slots: FxHashMap<DossierId, Slot>,
+    slots: Arc<FxHashMap<DossierId, Slot>>,
     unfinished: BTreeSet<DossierId>,
     spines: BTreeMap<u32, Spine>,
     next_volume: u32,
@@ -99,6 +102,24 @@ struct Slot {
     volume: u32,
     offset: u32,
     digest: [u8; 8],
+}
+
+/// What was filed at one moment. It takes no memory of its own until the cabinet changes.
+#[derive(Debug, Default)]
+pub struct Stubs(Arc<FxHashMap<DossierId, Slot>>);
+
+impl Stubs {
+    /// In no useful order, but the same one each time.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Stub> {
+        self.0.iter().map(|(id, slot)| id.stub(u64::from_le_bytes(slot.digest)))
+    }
+
+    /// Asks about each in the order of [`Self::iter`].
+    pub fn retain(&mut self, mut stays: impl FnMut() -> bool) {
+        // A table that grows while it is filled in the order of another is slow.
+        let left = Vec::from_iter(self.0.iter().filter(|_| stays()));
+        self.0 = Arc::new(left.into_iter().map(|(&id, &slot)| (id, slot)).collect());
+    }
 }
 
 #[derive(Debug)]
@@ -153,6 +174,14 @@ impl Cabinet {
         )
     }
 
+    /// A driver whose vault gives a volume may start its node with an empty one. This reads its cards.
+    pub fn with_cards(&self, number: u32, volume: Arc<Volume>) -> Arc<Volume> {
+        if volume.has_cards() {
+            return volume;
+        }
+        self.drawers().vault.volume(number).map_or(volume, |whole| whole.without_body().into())
+    }
+
     /// The cards of a volume that no later one overrides.
     pub fn current_cards<'v>(
         &'v self,
@@ -192,18 +221,25 @@ impl Cabinet {
     pub(super) fn add(&self, number: u32, volume: &Arc<Volume>, version: u64) -> Vec<u32> {
         let (mut drawers, mut spent, mut current) = (self.drawers(), Vec::new(), 0);
         for Card { id, digest, offset, is_unfinished, .. } in volume.cards() {
+            if drawers.slots.get(&id).is_some_and(|it| it.volume > number) {
+                continue;
+            }
             match is_unfinished {
                 true => drawers.unfinished.insert(id),
                 false => drawers.unfinished.remove(&id),
             };
             current += 1;
-            if let Some(earlier) = drawers.slots.insert(id, Slot { volume: number, offset, digest })
-            {
+            let slot = Slot { volume: number, offset, digest };
+            if let Some(earlier) = Arc::make_mut(&mut drawers.slots).insert(id, slot) {
                 spent.extend(drawers.vacate(earlier));
             }
         }
+        drawers.next_volume = drawers.next_volume.max(number + 1);
+        if current == 0 {
+            // One without cards could not be read.
+            return Vec::from_iter(volume.has_cards().then_some(number));
+        }
         drawers.spines.insert(number, Spine { version, current });
-        drawers.next_volume = number + 1;
         if !volume.body.0.is_empty() {
             drawers.unwritten.insert(number, volume.clone());
         }
@@ -213,7 +249,7 @@ impl Cabinet {
     /// Gives its volume too, if that is left with nothing current.
     pub(super) fn take(&self, id: DossierId) -> Option<(Dossier, Option<u32>)> {
         let (dossier, mut drawers) = (self.read(id)?, self.drawers());
-        let slot = drawers.slots.remove(&id)?;
+        let slot = Arc::make_mut(&mut drawers.slots).remove(&id)?;
         drawers.unfinished.remove(&id);
         drawers.taken.insert(id, dossier.clone());
         Some((dossier, drawers.vacate(slot)))
@@ -250,10 +286,8 @@ impl Cabinet {
         ids.sort_by_cached_key(|id| drawers.slots.get(id).map(|slot| slot.volume));
     }
 
-    /// In no order.
-    pub fn stubs(&self) -> Vec<Stub> {
-        let stub = |(id, slot): (&DossierId, &Slot)| id.stub(u64::from_le_bytes(slot.digest));
-        self.drawers().slots.iter().map(stub).collect()
+    pub fn stubs(&self) -> Stubs {
+        Stubs(self.drawers().slots.clone())
     }
 
     /// The dossiers that another node's cabinet lacks, or has otherwise.

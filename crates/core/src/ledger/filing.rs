@@ -188,7 +188,7 @@ impl Ledger {
         writes
     }
 
-    /// Takes in a volume from disk, before any shard from there, and after those with lower numbers.
+    /// Takes in a volume from disk, before any shard from there.
     pub fn load_volume(&mut self, number: u32, volume: &Arc<Volume>) {
         self.version += 1;
         self.shelve(number, volume, self.version);

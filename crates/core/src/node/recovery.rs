@@ -104,14 +104,13 @@ impl Node {
             volumes.insert(*number, volume.clone());
             false
         });
-        volumes.iter().for_each(|(&number, volume)| self.cx.ledger.load_volume(number, volume));
         let (cabinet, fleet) = (self.cx.ledger.cabinet().clone(), self.cx.fleet.clone());
-        let cards = || volumes.iter().flat_map(|(&number, it)| cabinet.current_cards(number, it));
-        self.storage_mut().load_cards(cards());
         let mut acceptance = std::mem::take(&mut self.acceptance);
-        self.plans_mut()
-            .load_cards(cards(), |plan, header| acceptance.note_filed(plan, header, &fleet));
+        let left = (self.plans_mut())
+            .load_volumes(volumes, |plan, header| acceptance.note_filed(plan, header, &fleet));
         self.acceptance = acceptance;
+        let cards = left.iter().flat_map(|(&number, it)| cabinet.current_cards(number, it));
+        self.storage_mut().load_cards(cards);
     }
 }
 

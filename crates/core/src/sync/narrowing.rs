@@ -10,7 +10,8 @@
 
 use super::listing::{ShortDigest, shorten};
 use crate::io::Limits;
-use crate::ledger::dossier::{Stub, Sums, mix};
+use crate::ledger::cabinet::Stubs;
+use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
 
 /// Each costs a round trip.
@@ -25,7 +26,7 @@ const FINER: usize = 4;
 pub struct Narrowing {
     pub lines: Vec<(ShardKey, u64)>,
     /// The filed dossiers whose lines are not among those.
-    stubs: Vec<Stub>,
+    stubs: Stubs,
     round: u8,
     /// How many slices the next round needs at least.
     slices: usize,
@@ -42,13 +43,14 @@ impl Narrowing {
     pub fn of_all(ledger: &Ledger) -> Self {
         let lines = ledger.changed_in_memory(0, |_, _| true);
         let stubs = ledger.cabinet().stubs();
-        Self { slices: (lines.len() + stubs.len()) / LINES_A_SLICE, stubs, ..Self::of(lines) }
+        let slices = (lines.len() + stubs.iter().len()) / LINES_A_SLICE;
+        Self { slices, stubs, ..Self::of(lines) }
     }
 
     /// Adds the lines of the filed dossiers that are left, and gives their keys. One that has changed
     /// since the list was made is pushed as well.
     pub fn spell_out(&mut self, ledger: &Ledger) -> Vec<ShardKey> {
-        let mut ids = Vec::from_iter(std::mem::take(&mut self.stubs).into_iter().map(|it| it.id));
+        let mut ids = Vec::from_iter(std::mem::take(&mut self.stubs).iter().map(|it| it.id));
         ledger.cabinet().sort_as_on_disk(&mut ids);
         let lines = Vec::from_iter(ids.into_iter().flat_map(|id| ledger.lines_of(id)));
         if !lines.is_empty() {
@@ -62,7 +64,7 @@ impl Narrowing {
     pub fn ask(&mut self, limits: &Limits) -> Option<Vec<ShortDigest>> {
         let most = 2 * limits.message_keys;
         self.slices = self.slices.clamp(most.div_ceil(32), most);
-        let length = self.lines.len() + self.stubs.len();
+        let length = self.lines.len() + self.stubs.iter().len();
         (self.round < MOST_ROUNDS && self.slices < length).then(|| self.cut(self.slices))
     }
 
@@ -85,8 +87,7 @@ impl Narrowing {
         let mut places = std::mem::take(&mut self.places).into_iter();
         let mut stays = || !places.next().is_some_and(|slice| is_equal(slice as usize));
         self.lines.retain(|_| stays());
-        self.stubs.retain(|_| stays());
-        self.stubs.shrink_to_fit();
+        self.stubs.retain(stays);
         self.lines.shrink_to_fit();
         if 2 * (0..self.slices).filter(|&slice| is_equal(slice)).count() < self.slices {
             self.slices *= FINER;

@@ -43,8 +43,8 @@ pub struct StallEntry<'a> {
     pub fleet_digest: u64,
 }
 
-/// Plans, each after when it was submitted.
-type Dated = BTreeSet<(Millis, PlanId)>;
+/// Plans, each after when it was submitted, sorted.
+type Dated = Vec<(Millis, PlanId)>;
 
 #[derive(Debug)]
 pub struct Filed {
@@ -172,12 +172,13 @@ impl Filed {
         }
         prefixes.iter().for_each(|prefix| self.makers.add(prefix, id));
         self.names.add(header.name.as_bytes(), id);
-        self.by_homes.entry(header.homes.clone()).or_default().insert((header.submitted, id));
+        self.by_homes.entry(header.homes.clone()).or_default().push((header.submitted, id));
         self.plans += 1;
         self.tasks += u64::from(header.tasks);
     }
 
     pub(super) fn sort(&mut self) {
+        self.by_homes.values_mut().for_each(|dated| dated.sort());
         self.makers.sort();
         self.names.sort();
         self.awaited.sort();
@@ -188,7 +189,10 @@ impl Filed {
     pub(super) fn take(&mut self, id: PlanId) -> Option<Known> {
         let known = self.lookups.remove(&id).or_else(|| self.read(id))?;
         crate::cover!("a filed plan is taken back");
-        self.by_homes.get_mut(&known.header.homes)?.remove(&(known.header.submitted, id));
+        let dated = self.by_homes.get_mut(&known.header.homes)?;
+        if let Ok(place) = dated.binary_search(&(known.header.submitted, id)) {
+            dated.remove(place);
+        }
         self.stalled.remove(&id);
         self.plans -= 1;
         self.tasks -= u64::from(known.header.tasks);

@@ -1,14 +1,15 @@
 //! Choosing the finished work that leaves memory, and taking note of it again at a start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::filed::{Entry, StallEntry};
 use super::known::Known;
 use super::stalled::Stall;
 use crate::ids::PlanId;
-use crate::ledger::cabinet::Card;
+use crate::ledger::cabinet::{Card, Volume};
 use crate::ledger::dossier::DossierId;
-use crate::ledger::{BatchId, Header, ShardKey};
+use crate::ledger::{Header, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::signals::Signal;
 use crate::plan::{Register, Series};
@@ -103,17 +104,26 @@ impl PlansMut<'_> {
         }
     }
 
-    /// Takes the current cards of a start's volumes, and shows the header of each plan among them.
-    pub fn load_cards<'c>(
+    /// Takes in a start's volumes, and shows the header of each plan that is filed. Gives the volumes
+    /// that have releases. The cards of all others are in memory only one volume at a time.
+    pub fn load_volumes(
         &mut self,
-        cards: impl Iterator<Item = Card<'c>>,
+        volumes: BTreeMap<u32, Arc<Volume>>,
         mut show: impl FnMut(PlanId, &Header),
-    ) {
-        let mut repeats = BTreeMap::<_, Vec<_>>::new();
-        for Card { id, note, .. } in cards {
-            let DossierId::Batch(BatchId { plan, number }) = id else { continue };
-            self.cx.sync.take_plan(plan);
-            if number == 0 {
+    ) -> BTreeMap<u32, Arc<Volume>> {
+        let cabinet = self.cx.ledger.cabinet().clone();
+        let (mut repeats, mut with_releases) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        // The latest come first, so that none overrides a card that has been taken for current.
+        for (number, volume) in volumes.into_iter().rev() {
+            let volume = cabinet.with_cards(number, volume);
+            self.cx.ledger.load_volume(number, &volume);
+            for Card { id, note, .. } in cabinet.current_cards(number, &volume) {
+                match id {
+                    DossierId::Batch(batch) => self.cx.sync.take_plan(batch.plan),
+                    DossierId::Release(_) => _ = with_releases.insert(number, volume.clone()),
+                    DossierId::Series(_) => {}
+                }
+                let Some(plan) = id.whole_plan() else { continue };
                 let entry = entry_in(note);
                 show(plan, &entry.header);
                 self.plans.directory.has_revisions |= Series::may_be_revision(&entry.header.name);
@@ -126,6 +136,7 @@ impl PlansMut<'_> {
         }
         self.plans.directory.filed.sort();
         repeats.into_values().for_each(|repeats| self.note_filed_repeats(repeats));
+        with_releases
     }
 
     /// Keeps the plan in memory again, if the ledger has taken it out of its volume.

@@ -99,7 +99,7 @@ impl PlansMut<'_> {
             if homes.iter().all(|&home| self.cx.suspects.is_overdue(home)) {
                 let unheard = self.cx.clocks.silence(homes[0], self.cx.now);
                 let recent = self.cx.mission_time().saturating_sub(unheard + RECENT + CLOCK_DOUBT);
-                plans.extend(dated.range((recent, PlanId([0; 8]))..).map(|&(_, plan)| plan));
+                plans.extend(dated.iter().rev().take_while(|it| it.0 >= recent).map(|it| it.1));
                 lost.insert(homes[0]);
             }
         }
