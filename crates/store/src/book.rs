@@ -16,8 +16,10 @@ use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::{Entry, PackSet};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, params};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::blocks::{PackBits, block_of};
 use crate::directory::{self, BOOK, DATABASE, with_suffix};
 use crate::error::{At, Error, Result};
 use crate::salvage::is_damage;
@@ -38,12 +40,14 @@ const SETUP: &str = "
 const ADD_LINE: &str = "INSERT OR IGNORE INTO line VALUES (?1, ?2, ?3)";
 const ADD_PAGE: &str = "INSERT INTO page VALUES (?1, ?2)
     ON CONFLICT (pack) DO UPDATE SET checksum = ?2 WHERE checksum IS NOT ?2";
+const INDEXED: &str = "SELECT pack, checksum FROM page";
 const HAS_PAGE: &str = "SELECT 1 FROM page WHERE pack = ?1 AND checksum = ?2";
 /// These only seek. A condition that SQLite tests on each line would pass over a rotten one.
 const BEFORE: &str = "SELECT * FROM line WHERE key < ?1 ORDER BY key DESC, pack DESC LIMIT 1";
 const FROM: &str = "SELECT * FROM line WHERE key >= ?1 ORDER BY key, pack";
-/// These two ask the records.
-const PAGES: &str = "SELECT key, checksum FROM entry WHERE key > ?1 AND key < ?2 ORDER BY key";
+/// These three ask the records.
+const PAGES: &str = "SELECT key FROM entry WHERE key > ?1 AND key < ?2 ORDER BY key";
+const CHECKSUM: &str = "SELECT checksum FROM entry WHERE key = ?1";
 const HAS_RECORD: &str = "SELECT 1 FROM entry WHERE key = ?1";
 
 const ENTRIES_AT_ONCE: usize = 128;
@@ -116,6 +120,36 @@ fn find(index: &Connection, key: &str) -> rusqlite::Result<Vec<PackId>> {
     Ok(packs)
 }
 
+/// The pages that a start has found among the records.
+#[derive(Default)]
+pub struct Recorded {
+    packs: PackBits,
+    /// For each block of packs, the sum of its pages' checksums.
+    sums: FxHashMap<PackId, i64>,
+}
+
+impl Recorded {
+    pub fn add(&mut self, pack: PackId, checksum: i64) {
+        self.packs.insert(pack);
+        let sum = self.sums.entry(block_of(pack)).or_default();
+        *sum = sum.wrapping_add(checksum);
+    }
+
+    /// Those of these pages that the index has, as it has them.
+    fn indexed(&self, index: &Connection) -> rusqlite::Result<Self> {
+        let (mut statement, mut indexed) = (index.prepare(INDEXED)?, Self::default());
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            let pack =
+                postcard::from_bytes(row.get_ref(0)?.as_blob()?).map_err(table::undecodable)?;
+            if self.packs.contains(pack) {
+                indexed.add(pack, row.get(1)?);
+            }
+        }
+        Ok(indexed)
+    }
+}
+
 /// The node's side.
 pub struct Reader {
     path: PathBuf,
@@ -125,7 +159,7 @@ pub struct Reader {
     unindexed: Mutex<Pages>,
     has_any: AtomicBool,
     /// The packs that had a page when the store was opened.
-    packs: Mutex<PackSet>,
+    packs: PackSet,
 }
 
 impl Reader {
@@ -172,7 +206,7 @@ impl Book for Reader {
     }
 
     fn packs(&self) -> PackSet {
-        self.packs.lock().clone()
+        self.packs.clone()
     }
 
     fn has(&self, pack: PackId) -> bool {
@@ -216,7 +250,9 @@ pub struct Indexer {
 impl Indexer {
     /// Brings the index up to the records. Where the disk has no room for that, pages are left
     /// [waiting](Self::waiting). `seed` picks where the scrub begins.
-    pub fn open(dir: &Path, records: &Connection, seed: u64) -> Result<Self> {
+    pub fn open(dir: &Path, records: &Connection, pages: &Recorded, seed: u64) -> Result<Self> {
+        let packs = pages.packs.to_set();
+        let first = packs.iter().nth(xxh3_64(&seed.to_le_bytes()) as usize % packs.len().max(1));
         let (path, database) = (dir.join(BOOK), dir.join(DATABASE));
         let reader = Arc::new(Reader {
             index: Lookups::new(&path),
@@ -224,41 +260,51 @@ impl Indexer {
             path,
             unindexed: Mutex::default(),
             has_any: AtomicBool::new(false),
-            packs: Mutex::default(),
+            packs,
         });
         let fresh = |reader: &Arc<Reader>| {
-            let (connection, waiting, scrubbed, turns) = Default::default();
+            let (connection, waiting, turns) = Default::default();
+            let scrubbed = first.map(|pack| encode(&key_of(pack))).unwrap_or_default();
             Self { reader: reader.clone(), connection, waiting, scrubbed, turns }
         };
         let mut indexer = fresh(&reader);
         if indexer
-            .catch_up(records, seed)
+            .catch_up(records, pages)
             .at(&database)?
             .is_some_and(|it| reader.drop_if_damaged(&it))
         {
             indexer = fresh(&reader);
             reader.has_any.store(false, Ordering::Release);
-            indexer.catch_up(records, seed).at(&database)?;
+            indexer.catch_up(records, pages).at(&database)?;
         }
         *reader.unindexed.lock() = indexer.waiting.clone();
         Ok(indexer)
     }
 
     /// Fails if the records cannot be read. Gives the first error of the index.
-    fn catch_up(&mut self, records: &Connection, seed: u64) -> rusqlite::Result<Option<Error>> {
-        let mut statement = records.prepare(PAGES)?;
-        let mut rows = statement.query(key_range())?;
-        let (mut failure, mut lines, mut lowest) = (None, 0, u64::MAX);
-        while let Some(row) = rows.next()? {
-            let (key, checksum) = (row.get_ref(0)?.as_blob()?, row.get(1)?);
-            if let rank = xxh3_64_with_seed(key, seed)
-                && rank < lowest
-            {
-                (lowest, self.scrubbed) = (rank, key.into());
-            }
-            let pack = pack_of(key)?;
-            self.reader.packs.lock().insert(pack);
+    fn catch_up(
+        &mut self,
+        records: &Connection,
+        pages: &Recorded,
+    ) -> rusqlite::Result<Option<Error>> {
+        if pages.packs.is_empty() {
+            return Ok(None);
+        }
+        let path = self.reader.path.clone();
+        let (indexed, mut failure) = match self.connect().and_then(|it| pages.indexed(it).at(&path))
+        {
+            Ok(indexed) => (indexed, None),
+            Err(error) => (Recorded::default(), Some(error)),
+        };
+        self.reader.has_any.fetch_or(!indexed.packs.is_empty(), Ordering::Release);
+        let differing =
+            pages.sums.iter().filter(|&(block, sum)| indexed.sums.get(block) != Some(sum));
+        let mut lines = 0;
+        for pack in differing.flat_map(|(&block, _)| pages.packs.in_block(block)) {
             if failure.is_none() {
+                let key = [encode(&key_of(pack))];
+                let checksum =
+                    records.prepare_cached(CHECKSUM)?.query_row(key, |row| row.get(0))?;
                 match self.has_indexed(pack, checksum) {
                     Ok(true) => continue,
                     outcome => failure = outcome.err(),
@@ -294,9 +340,7 @@ impl Indexer {
     fn has_indexed(&mut self, pack: PackId, checksum: i64) -> Result<bool> {
         let values = params![encode(&pack), checksum];
         let found = self.connect()?.prepare_cached(HAS_PAGE).and_then(|mut it| it.exists(values));
-        let found = found.at(&self.reader.path)?;
-        self.reader.has_any.fetch_or(found, Ordering::Release);
-        Ok(found)
+        found.at(&self.reader.path)
     }
 
     pub fn reader(&self) -> Arc<Reader> {

@@ -92,9 +92,20 @@ pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
 
 /// All of `files` that lies outside the `claimed` spans, in order.
 pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>) -> Vec<Span> {
-    let mut gaps = RangeSet::from_iter(files.keys().map(|&file| (file, 0)..(file, ENDLESS)));
-    claimed.filter(|span| span.len > 0).for_each(|span| gaps.remove(span.places()));
-    gaps.into_iter().map(Span::from).collect()
+    let mut claimed = Vec::from_iter(claimed.filter(|span| span.len > 0));
+    claimed.sort_unstable_by_key(|span| (span.file, span.offset));
+    let (mut claimed, mut gaps) = (claimed.into_iter().peekable(), Vec::new());
+    for &file in files.keys() {
+        let mut at = 0;
+        while let Some(span) = claimed.next_if(|span| span.file <= file) {
+            if span.file == file {
+                gaps.extend((at < span.offset).then(|| Span::of(file, at..span.offset)));
+                at = at.max(span.end());
+            }
+        }
+        gaps.extend((at < ENDLESS).then(|| Span::of(file, at..ENDLESS)));
+    }
+    gaps
 }
 
 pub struct Heap {

@@ -8,6 +8,7 @@
 //! the one [`Committer`] does that. Bytes that went through [`Store::sync`] first cost it nothing.
 
 mod backup;
+mod blocks;
 mod book;
 mod census;
 mod claims;
@@ -28,6 +29,7 @@ mod reserve;
 mod restore;
 mod salvage;
 mod sent;
+mod skim;
 mod sound;
 mod stage;
 mod store;

@@ -141,7 +141,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     flawed.extend(missing_packs(&contents, &files));
     damage.extend(flawed.into_iter().map(Damage::Missing));
 
-    let indexer = Indexer::open(dir, table.connection(), contents.commits)?;
+    let indexer = Indexer::open(dir, table.connection(), &contents.pages, contents.commits)?;
     contents.records.extend(indexer.waiting());
 
     let Census { stowed, spans, backup_bytes, unbacked, .. } = contents.census;

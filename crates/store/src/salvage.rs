@@ -36,7 +36,7 @@ pub fn read(
 ) -> Result<Contents> {
     let mut contents = Contents { census, ..Contents::default() };
     let verdict = table::has_sound_schema(connection).and_then(|is_sound| match is_sound {
-        true => connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0)),
+        true => verdict(connection, "integrity_check"),
         false => Ok("its schema is wrong".into()),
     });
     let verdict: String = match verdict {
@@ -57,6 +57,11 @@ pub fn read(
         damage.push(Damage::Checksums(contents.bad_checksums));
     }
     Ok(contents)
+}
+
+/// The first flaw that this check of SQLite's finds, or `ok`.
+pub fn verdict(connection: &Connection, check: &str) -> rusqlite::Result<String> {
+    connection.query_row(&format!("PRAGMA {check}(1)"), [], |row| row.get(0))
 }
 
 #[derive(Clone, Copy)]

@@ -12,7 +12,7 @@ use crate::census::Census;
 use crate::directory::{self, DATABASE, Owner};
 use crate::error::{At, Damage, Result};
 use crate::table::Contents;
-use crate::{log, salvage, tally};
+use crate::{log, salvage, skim, tally};
 
 /// How every `records.db` begins: pages of 4 KiB with no spare bytes, and a write-ahead log.
 const HEADER: &[u8; 24] = b"SQLite format 3\0\x10\0\x02\x02\0\x40\x20\x20";
@@ -72,7 +72,11 @@ impl Survey {
         connection: &Connection,
         files: &BTreeMap<u64, u64>,
     ) -> Result<Contents> {
-        self.read(connection, Census::begin(connection, files))
+        let Some(contents) = skim::read(connection, &self.database, files) else {
+            return self.read(connection, Census::begin(connection, files));
+        };
+        self.check(&contents);
+        Ok(contents)
     }
 
     /// Begins again, on the database that a repair has written.

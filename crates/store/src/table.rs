@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::book::Recorded;
 use crate::census::Census;
 use crate::directory::{DATABASE, with_suffix};
 use crate::error::{At, Damage, Error, Result};
@@ -68,8 +69,9 @@ pub struct Contents {
     pub census: Census,
     /// During a repair, the whole packs whose manifests were not kept in `records`.
     pub left_stowed: PackSet,
-    /// The book's pages and the volumes' bodies do not fit in memory, and are left out unless this is set.
+    /// The book's pages and the volumes' contents do not fit in memory, and are left out unless this is set.
     pub takes_pages: bool,
+    pub pages: Recorded,
     pub commits: u64,
     pub bad_checksums: usize,
     /// Rows that are intact and yet do not decode, which no damage explains.
@@ -79,22 +81,23 @@ pub struct Contents {
 impl Contents {
     /// Takes a row of [`SELECT`].
     pub fn add(&mut self, row: &Row) {
-        let blob = |column| row.get_ref(column).ok().and_then(|cell| cell.as_blob().ok());
-        match (blob(2), row.get::<_, i64>(3), blob(4)) {
+        match (blob(row, 2), row.get::<_, i64>(3), blob(row, 4)) {
             (Some(key), Ok(sum), Some(value)) if sum == checksum(key, value) => {
-                self.unknown += usize::from(self.decode(key, value).is_err());
+                self.unknown += usize::from(self.decode(key, sum, value).is_err());
             }
             _ => self.bad_checksums += 1,
         }
     }
 
-    fn decode(&mut self, key: &[u8], value: &[u8]) -> postcard::Result<()> {
+    fn decode(&mut self, key: &[u8], checksum: i64, value: &[u8]) -> postcard::Result<()> {
         match postcard::from_bytes(key)? {
-            Key::Record(RecordKey::Page(_)) if !self.takes_pages => {}
+            Key::Record(RecordKey::Page(pack)) if !self.takes_pages => {
+                self.pages.add(pack, checksum)
+            }
             Key::Record(_) => {
                 let mut record = postcard::from_bytes(value)?;
                 if let (Record::Volume(_, volume), false) = (&mut record, self.takes_pages) {
-                    *volume = volume.without_body().into();
+                    *volume = Default::default();
                 }
                 if !self.census.takes_record(&record) {
                     self.records.push(record);
@@ -121,6 +124,10 @@ impl Contents {
             commits: Some(self.commits),
         }
     }
+}
+
+pub fn blob<'r>(row: &'r Row, column: usize) -> Option<&'r [u8]> {
+    row.get_ref(column).ok()?.as_blob().ok()
 }
 
 pub fn checksum(key: &[u8], value: &[u8]) -> i64 {

@@ -14,7 +14,7 @@ use corvid_core::ids::{NameKey, PackId};
 use corvid_core::ledger::cabinet::Volume;
 use corvid_core::pack::{Manifest, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
-use corvid_core::vault::{Entry, Inventory, Vault};
+use corvid_core::vault::{Entry, Inventory, PackSet, Vault};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row, Transaction, params};
 
@@ -68,7 +68,7 @@ impl Sieve {
         })
     }
 
-    fn add(&mut self, name: NameKey) {
+    pub fn add(&mut self, name: NameKey) {
         self.0.resize(Self::BYTES, 0);
         Self::bits(name).into_iter().for_each(|(byte, bit)| self.0[byte] |= bit);
     }
@@ -82,10 +82,15 @@ impl Sieve {
 #[derive(Default)]
 pub struct Stowed {
     pub inventory: Inventory,
-    sieve: Sieve,
+    pub sieve: Sieve,
 }
 
 impl Stowed {
+    /// With their items yet to be counted.
+    pub fn of(packs: PackSet) -> Self {
+        Self { inventory: Inventory { packs, items: 0, bytes: 0 }, sieve: Sieve::default() }
+    }
+
     pub fn add(&mut self, pack: &Manifest) {
         self.inventory.add(pack);
         pack.items.iter().for_each(|item| self.sieve.add(NameKey::of(&item.name)));

@@ -1,4 +1,4 @@
-//! A start loads only the cards of filed work, and a repair keeps all of it.
+//! A start leaves filed work on the disk, and a repair keeps all of it.
 
 use std::sync::Arc;
 
@@ -40,9 +40,9 @@ fn assert_has_every_plan(disk: &Disk) {
     let mut ledger = Ledger::new(Arc::new(disk.store.clone()));
     for record in &disk.records {
         let Record::Volume(number, volume) = record else { panic!("it has {record:?}") };
-        ledger.load_volume(*number, volume);
+        ledger.load_volume(*number, &ledger.cabinet().with_cards(*number, volume.clone()));
     }
-    assert!(postcard::to_stdvec(&disk.records).unwrap().len() < 30 * usize::from(PLANS));
+    assert!(postcard::to_stdvec(&disk.records).unwrap().len() < usize::from(PLANS));
     for number in 0..PLANS {
         let plan = PlanId([number; 8]);
         assert_eq!(Vec::from_iter(ledger.definitions(plan)), [[number; PLAN_BYTES]]);
