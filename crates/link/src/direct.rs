@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::address::Address;
 use crate::handshake::Secured;
 use crate::links::{Call, Exchange};
-use crate::timing::tick;
+use crate::metronome::Metronome;
 
 /// Callers that have not yet proved who they are. Further ones wait in the kernel's backlog.
 const MAX_HANDSHAKES: usize = 256;
@@ -66,8 +66,12 @@ pub async fn dial_all(exchange: Arc<Exchange>, mut peers: Vec<(NodeId, String)>)
         return;
     }
     let diallers = || {
-        let dial = |(peer, address)| dial(exchange.clone(), peer, address, Handle::current());
-        unconstrained(join_all(peers.iter().cloned().map(dial)))
+        let (exchange, peers, runtime) = (exchange.clone(), peers.clone(), Handle::current());
+        unconstrained(async move {
+            let turns = Metronome::new(exchange.timing.beat / 2);
+            let dial = |(peer, address)| dial(&exchange, peer, address, &turns, &runtime);
+            tokio::join!(turns.run(), join_all(peers.into_iter().map(dial)));
+        })
     };
     let ((_stop, stopped), apart) = (oneshot::channel::<()>(), diallers());
     let (alive, ended) = oneshot::channel::<()>();
@@ -82,7 +86,13 @@ pub async fn dial_all(exchange: Arc<Exchange>, mut peers: Vec<(NodeId, String)>)
     diallers().await;
 }
 
-async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String, runtime: Handle) {
+async fn dial(
+    exchange: &Arc<Exchange>,
+    peer: NodeId,
+    address: String,
+    turns: &Metronome,
+    runtime: &Handle,
+) {
     let (timing, mut address) = (exchange.timing, Address::new(address));
     let both = |to| async move {
         let (one, other) = tokio::try_join!(TcpStream::connect(to), TcpStream::connect(to))?;
@@ -106,10 +116,10 @@ async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String, runtime: H
                     exchange.serve(call, timing).await;
                 }
             };
-            session.spawn_on(talk, &runtime);
+            session.spawn_on(talk, runtime);
             session.join_next().await;
         }
         exchange.until_unlinked(peer).await;
-        tick(timing.beat / 2, Duration::ZERO).await;
+        turns.tick(Duration::ZERO).await;
     }
 }

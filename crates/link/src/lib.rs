@@ -16,6 +16,7 @@ mod handshake;
 mod introduction;
 mod keys;
 mod links;
+mod metronome;
 mod notary;
 mod payload;
 pub mod radio;

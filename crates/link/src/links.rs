@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::frame::invalid;
 use crate::handshake::{Channel, Handshaker, Secured};
 use crate::keys::Credentials;
+use crate::metronome::Metronome;
 use crate::roster::Roster;
 use crate::session::{self, Outbox, Session};
 use crate::timing::Timing;
@@ -90,9 +91,12 @@ impl Links {
         }
         let (set_roster, roster) = watch::channel(config.roster);
         let (announce, sessions) = mpsc::unbounded_channel();
+        let timing = Timing::new(time_scale, data_scale);
+        let beats = Arc::new(Metronome::new(timing.beat));
         let exchange = Arc::new(Exchange {
             me,
-            timing: Timing::new(time_scale, data_scale),
+            timing,
+            beats: beats.clone(),
             handshaker: Handshaker::new(me, WIRE_VERSION, data_scale, &credentials, roster.clone())
                 .map_err(StartError::Keys)?,
             roster,
@@ -104,6 +108,7 @@ impl Links {
 
         let introductions = exchange.handshaker.introductions.subscribe();
         let mut tasks = JoinSet::new();
+        tasks.spawn(async move { beats.run().await });
         let mut bound = None;
         if let Some(address) = config.listen {
             let listener = TcpListener::bind(address)
@@ -154,6 +159,7 @@ impl Links {
 pub(crate) struct Exchange {
     pub me: NodeId,
     pub timing: Timing,
+    beats: Arc<Metronome>,
     pub handshaker: Handshaker,
     roster: watch::Receiver<Roster>,
     current: Mutex<HashMap<NodeId, Current>>,
@@ -240,6 +246,7 @@ impl Exchange {
             messages.stream,
             payload.stream,
             timing,
+            self.beats.clone(),
             messages.round_trip.min(payload.round_trip),
         ) {
             Ok(opened) => opened,

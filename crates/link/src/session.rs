@@ -16,8 +16,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio_rustls::TlsStream;
 
 use crate::frame::invalid;
+use crate::metronome::Metronome;
 use crate::payload::{Payload, Wait};
-use crate::timing::{LEAST_BYTES_A_BEAT, Timing, tick};
+use crate::timing::{LEAST_BYTES_A_BEAT, Timing};
 
 /// The longest message: the core's longest, and room for the driver's own header.
 pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 1024;
@@ -119,6 +120,7 @@ pub(crate) fn open(
     messages: TlsStream<TcpStream>,
     payload: TlsStream<TcpStream>,
     timing: Timing,
+    beats: Arc<Metronome>,
     handshake_trip: Duration,
 ) -> io::Result<(Session, impl Future<Output = io::Error>)> {
     let state = Arc::new(State::default());
@@ -142,8 +144,8 @@ pub(crate) fn open(
         let closed = || io::Error::other("closed by this node");
         let reason = tokio::select! {
             Err(cause) = receive(reader, &deliver, state) => cause,
-            Err(cause) = transmit(writer, queued, timing, state) => cause,
-            cause = silence(timing, state, &wait) => cause,
+            Err(cause) = transmit(writer, queued, timing, &beats, state) => cause,
+            cause = silence(timing, &beats, state, &wait) => cause,
             () = state.ending.notified() => closed(),
             () = deliver.closed() => closed(),
         };
@@ -203,6 +205,7 @@ async fn transmit(
     writer: impl AsyncWrite + Unpin,
     mut queued: mpsc::UnboundedReceiver<Vec<u8>>,
     timing: Timing,
+    beats: &Metronome,
     state: &State,
 ) -> io::Result<()> {
     let mut writer = BufWriter::new(writer);
@@ -210,7 +213,7 @@ async fn transmit(
         let next = tokio::select! {
             biased;
             message = queued.recv() => Some(message),
-            () = tick(timing.beat, timing.heartbeat.saturating_sub(timing.beat)) => None,
+            () = beats.tick(timing.heartbeat.saturating_sub(timing.beat)) => None,
         };
         match next {
             Some(Some(message)) => {
@@ -228,10 +231,10 @@ async fn transmit(
 }
 
 /// Counts beats rather than time, so a stall of this process is not held against the peer.
-async fn silence(timing: Timing, state: &State, payload: &Wait) -> io::Error {
+async fn silence(timing: Timing, beats: &Metronome, state: &State, payload: &Wait) -> io::Error {
     let mut quiet_beats = 0;
     while quiet_beats < timing.patience_beats() {
-        tick(timing.beat, timing.beat / 2).await;
+        beats.tick(timing.beat / 2).await;
         let (heard_bytes, is_deaf) = (state.heard_bytes.swap(0, Relaxed), state.deaf.load(Relaxed));
         quiet_beats = if heard_bytes > 0 || is_deaf { 0 } else { quiet_beats + 1 };
         // Messages go first, and may leave payload no room.

@@ -1,9 +1,6 @@
 //! How often a session speaks, and how long it waits.
 
-use std::sync::LazyLock;
 use std::time::Duration;
-
-use tokio::time::{Instant, sleep_until};
 
 use crate::handshake::record_bytes;
 
@@ -24,15 +21,6 @@ const SHORTEST_HANDSHAKE: Duration = Duration::from_secs(5);
 /// TCP repairs a loss in a round trip, and in three if no packet follows it. That can befall a chunk,
 /// its repair and its confirmation.
 const LOSSY_TRIPS: u32 = 8;
-
-/// Waits for `least`, and then until the next multiple of `period`. All links count those from one
-/// moment, so one wakeup serves them all. It differs between nodes, lest two always dial at once.
-pub async fn tick(period: Duration, least: Duration) {
-    static ORIGIN: LazyLock<(Instant, u32)> = LazyLock::new(|| (Instant::now(), rand::random()));
-    let (earliest, (origin, offset_ns)) = (Instant::now() + least, *ORIGIN);
-    let passed_ns = ((earliest - origin).as_nanos() + u128::from(offset_ns)) % period.as_nanos();
-    sleep_until(earliest + period - Duration::from_nanos(passed_ns as u64)).await;
-}
 
 /// All in real time.
 #[derive(Clone, Copy, Debug)]
