@@ -6,12 +6,13 @@
 //! a start knows which numbers have been used.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -26,6 +27,9 @@ use crate::error::{At, Error, Result, is_unreadable};
 pub const SMALL_BYTES: u64 = 1 << 20;
 /// Bounds what one live item can pin on a file system that cannot punch holes.
 const SHARED_FILE_BYTES: u64 = 64 << 20;
+/// An archive has hundreds of thousands of files, so further threads help to ask for their lengths.
+const LISTING_HELPERS: usize = 3;
+const FILES_A_LOT: usize = 1024;
 pub const BLOCK_BYTES: u64 = 4096;
 /// Every file is accounted for as if it were this long, so a growing file is no special case.
 const ENDLESS: u64 = 1 << 62;
@@ -74,20 +78,43 @@ pub fn file_path(dir: &Path, file: u64) -> PathBuf {
 /// The length of each file in a heap's directory, by its number. One whose length the disk will not
 /// give is endless, so its number stays taken and none of its bytes count as missing.
 pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
-    let mut files = BTreeMap::new();
-    for entry in fs::read_dir(dir).at(dir)? {
-        let entry = entry.at(dir)?;
-        let Some(file) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
-            continue;
-        };
-        match entry.metadata() {
-            // An inspection can race with the node that owns the files.
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
-            Err(error) if is_unreadable(&error) => files.insert(file, ENDLESS),
-            other => files.insert(file, other.at(&entry.path())?.len()),
-        };
+    let entries = Mutex::new(fs::read_dir(dir).at(dir)?);
+    let next_lot = || entries.lock().by_ref().take(FILES_A_LOT).collect::<io::Result<Vec<_>>>();
+    let measure_from = |mut lot: Vec<DirEntry>| -> Result<Vec<_>> {
+        let mut files = Vec::new();
+        while !lot.is_empty() {
+            for entry in lot {
+                files.extend(measure(&entry)?);
+            }
+            lot = next_lot().at(dir)?;
+        }
+        Ok(files)
+    };
+    let (first, help) = (next_lot().at(dir)?, || measure_from(next_lot().at(dir)?));
+    thread::scope(|scope| {
+        let wanted = if first.len() == FILES_A_LOT { LISTING_HELPERS } else { 0 };
+        let start = |_| thread::Builder::new().spawn_scoped(scope, help).ok();
+        let helpers = Vec::from_iter((0..wanted).filter_map(start));
+        let mut files = measure_from(first)?;
+        for helper in helpers {
+            files.extend(helper.join().expect("a panic stops the node")?);
+        }
+        Ok(BTreeMap::from_iter(files))
+    })
+}
+
+/// The number and length of a heap's file.
+fn measure(entry: &DirEntry) -> Result<Option<(u64, u64)>> {
+    let Some(file) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
+        return Ok(None);
+    };
+    match entry.metadata() {
+        // An inspection can race with the node that owns the files.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if is_unreadable(&error) => Ok(Some((file, ENDLESS))),
+        Err(error) => Err(error).at(&entry.path()),
+        Ok(metadata) => Ok(Some((file, metadata.len()))),
     }
-    Ok(files)
 }
 
 /// All of `files` that lies outside the `claimed` spans, in order.
@@ -294,7 +321,7 @@ fn punch(path: &Path, holes: &RangeSet<u64>, is_newest: bool) -> Result<()> {
         return directory::remove_if_present(path);
     }
     let file = match File::options().write(true).open(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         other => other.at(path)?,
     };
     if is_free {
@@ -367,4 +394,24 @@ impl Drop for Region {
         self.heap.loose_bytes.fetch_sub(self.written - self.start, SeqCst);
         self.heap.free([Span::of(self.bytes.file.number, self.start..self.end)]);
     }
+}
+
+#[test]
+fn a_listing_that_threads_share_has_every_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = BTreeMap::from_iter((0..3 * FILES_A_LOT as u64 + 1).map(|file| (file, file % 7)));
+    for (&file, &len) in &files {
+        File::create(file_path(dir.path(), file)).unwrap().set_len(len).unwrap();
+    }
+    assert_eq!(list(dir.path()).unwrap(), files);
+}
+
+#[test]
+fn overlapping_and_stray_claims_leave_the_right_gaps() {
+    let files = BTreeMap::from([(1, 50), (3, 50), (4, 0)]);
+    let claimed =
+        [(3, 30..40), (2, 0..99), (1, 12..15), (1, 10..20), (3, 0..30), (4, 5..5), (9, 0..9)];
+    let gaps = [(1, 0..10), (1, 20..ENDLESS), (3, 40..ENDLESS), (4, 0..ENDLESS)];
+    let span = |(file, range)| Span::of(file, range);
+    assert_eq!(unclaimed(&files, claimed.map(span).into_iter()), gaps.map(span));
 }

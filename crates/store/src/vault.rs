@@ -35,8 +35,12 @@ const INSERT: &str = "INSERT OR IGNORE INTO stowed (name, pack, key) VALUES (?1,
 const DELETE: &str = "DELETE FROM stowed WHERE name = ?1 AND pack = ?2 AND key = ?3";
 const FIND: &str = "SELECT name, pack FROM stowed WHERE key = ?1";
 const HAS: &str = "SELECT 1 FROM stowed WHERE name = ?1 AND pack = ?2";
+/// Without the plus, SQLite would plan the query again for each limit.
 const PAGE: &str =
-    "SELECT name, pack FROM stowed WHERE (name, pack) > (?1, ?2) ORDER BY name, pack LIMIT 512";
+    "SELECT name, pack FROM stowed WHERE (name, pack) > (?1, ?2) ORDER BY name, pack LIMIT +?3";
+/// A start looks under every released prefix, and most have no name left.
+const FIRST_ENTRIES: u32 = 4;
+const FURTHER_ENTRIES: u32 = 128;
 
 /// What a commit does to the index: each manifest, and whether it goes in or out.
 pub type Changes = BTreeMap<PackId, (SharedManifest, bool)>;
@@ -186,8 +190,9 @@ impl Vault for Store {
     }
 
     fn entries(&self, (name, pack): (&str, Option<PackId>)) -> Vec<Entry> {
+        let most = if pack.is_none() { FIRST_ENTRIES } else { FURTHER_ENTRIES };
         let pack = pack.as_ref().map(encode).unwrap_or_default();
-        self.0.lookups.entries(PAGE, params![name.as_bytes(), pack])
+        self.0.lookups.entries(PAGE, params![name.as_bytes(), pack, most])
     }
 
     fn volume(&self, number: u32) -> Option<Arc<Volume>> {
