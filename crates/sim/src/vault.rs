@@ -59,7 +59,7 @@ impl Disk {
                 Record::Page(pack, page) => pages.push((pack, page)),
                 Record::Volume(number, volume) => {
                     index.set_volume(number, Some(&volume));
-                    records.push(Record::Volume(number, volume.without_body().into()));
+                    records.push(Record::Volume(number, Arc::default()));
                 }
                 record => records.push(record),
             }
