@@ -76,9 +76,13 @@ impl Node {
             self.storage_mut().evict_unused(OLD, relayed);
         }
         self.cx.step.writes.extend(self.cx.ledger.fold(version));
-        // A rover reads no filed series at a start, so it files none that it answers for.
-        let rover = Some(self.cx.me).filter(|_| self.cx.spec().role == Role::Rover);
-        let stays = |cell: &PackCell| rover.is_some_and(|me| cell.kept_by(me));
+        // A rover reads no filed series at a start, and no node does when a rover is missed.
+        let (fleet, me) = (&self.cx.fleet, self.cx.me);
+        let stays = |cell: &PackCell| {
+            let mut rovers =
+                cell.keepers().filter(|&it| !fleet.contains(it) || fleet.role(it) == Role::Rover);
+            rovers.any(|rover| rover == me || !cell.released)
+        };
         self.cx.step.writes.extend(self.cx.ledger.file_released_series(stays));
         self.storage_mut().file_old_releases(version);
     }

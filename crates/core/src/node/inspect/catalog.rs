@@ -41,11 +41,14 @@ impl Inspector<'_> {
         let (stowed, vault) = (shelf.stowed.inventory.packs.clone(), shelf.stowed.vault.clone());
         let mut unsaved = PackSet::default();
         if !stowed.is_empty() {
-            self.node.cx.ledger.visit_packs(|start, seqs, tokens| {
-                if self.is_unsaved(Some(tokens)) {
-                    unsaved.insert_run(start, seqs);
-                }
-            });
+            self.visit_packs_at_risk(
+                |node| self.is_retired(node),
+                |start, seqs, tokens| {
+                    if self.is_unsaved(Some(tokens)) {
+                        unsaved.insert_run(start, seqs);
+                    }
+                },
+            );
         }
         Catalog { packs: packs.collect(), stowed, unsaved, vault, disputed: self.disputed_names() }
     }

@@ -4,13 +4,15 @@
 //! still turn up.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
 use super::Inspector;
 use super::stage::standing_runs;
 use crate::book::Part;
-use crate::ids::{NameKey, NodeId, PackId, TaskId};
+use crate::fleet::Role;
+use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
 
@@ -26,10 +28,25 @@ pub struct Shortfalls {
 }
 
 impl Inspector<'_> {
+    /// Visits at least the unreleased packs that lack a keeper, or have one that `is_missed`.
+    pub(super) fn visit_packs_at_risk(
+        &self,
+        is_missed: impl Fn(NodeId) -> bool,
+        mut visit: impl FnMut(StartId, Range<u32>, &PackCell),
+    ) {
+        let cx = &self.node.cx;
+        cx.ledger.visit_packs(&mut visit);
+        // Two landers or archives keep each filed pack that is spent, and a pin may hold it again.
+        if cx.fleet.ids().any(|node| cx.fleet.role(node) > Role::Rover && is_missed(node)) {
+            cx.ledger.visit_filed_packs(0, visit);
+        }
+    }
+
     /// It takes a pass over all copy tokens.
     pub fn shortfalls(&self) -> Shortfalls {
         let (cx, mut found) = (&self.node.cx, Shortfalls::default());
-        cx.ledger.visit_packs(|start, seqs, tokens| {
+        let is_missed = |node| self.is_retired(node) || self.is_away(node);
+        self.visit_packs_at_risk(is_missed, |start, seqs, tokens| {
             let packs = seqs.len() as u32;
             match cx.live_keepers(tokens).collect::<SmallVec<[_; 2]>>()[..] {
                 [] => {

@@ -288,3 +288,18 @@ fn a_plan_is_not_filed_before_its_last_edition() -> Outcome {
     assert_eq!(look(&world, home).bare_states().len(), 2, "an edition is a plan");
     Ok(())
 }
+
+#[test]
+fn a_spent_pack_counts_as_lost_once_both_its_keepers_are_retired() -> Outcome {
+    let mut world = mission("1..1");
+    live_until(&mut world, 1)?;
+    world.run_until(6 * SOL)?;
+    let (pack, [rover]) = (world.audit().packs_of("raw/sol-0/1")[0], world.ids(["rover-1"]));
+    let keepers = world.audit().holders(pack).to_vec();
+    keepers.iter().for_each(|&keeper| world.inject(keeper, FaultKind::Destroy));
+    for node in keepers {
+        world.command(rover, Command::Retire(node))?;
+    }
+    assert!(!look(&world, rover).lost_packs().is_empty());
+    Ok(())
+}
