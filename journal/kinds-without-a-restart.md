@@ -26,3 +26,4 @@ Only the last was built. A start had been doing five things unseen, and each is 
 Closed gates end in no time, so the swarm began to meet jobs that are handed over ahead beside suspended ones. A job that
 was resumed in a step was announced only at its end, after a job that was meant to wait had taken its slot. The node ran
 four tasks on three slots (seed 2301000028). A resumption is now announced before any such job.
+Such a job could also overtake one that waited for the disk (seed 2301000054), so the gate now keeps it behind.

@@ -22,3 +22,8 @@ A model that played a planner on real nodes read "1 of 1 on time" for tasks that
 - So is a plan whose forecast ends before any pass could carry it.
 - Tracing runs on the node's thread, so it stops after a fixed number of names.
 - A run that is far longer than its `runtime` never ends, so nothing is learned of it.
+
+## Several outputs
+
+An output that rides on another was first given no work, and left in its own lane. Under overload that lane got no slots at
+all, so the outlook expected 575 previews and none of their 1,200 clouds. A rider now fares no worse than the output that carries it.

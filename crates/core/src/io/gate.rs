@@ -117,6 +117,8 @@ impl<T> Gate<T> {
                 self.last_job = self.written();
                 (self.last_job, true)
             }
+            // It would take the slot of a job that is held.
+            Effect::Run(job) if job.ahead => (self.last_job, false),
             Effect::Run(_) => (self.last_suspension, false),
             Effect::Stop(_) => (self.last_job, true),
             Effect::Suspend(_) | Effect::Resume(_) => {

@@ -26,7 +26,9 @@ pub struct Pending {
     pub output_bytes: u64,
     /// If only some nodes can run them, what those have to give.
     pub hosts: Option<Hosts>,
-    /// Their place among the outputs of a process. Only the first competes for slots.
+    /// If their process has several outputs, its planned runtime, which tells it from most others.
+    pub process: Option<Millis>,
+    /// Their place among those outputs.
     pub output: u8,
     /// A finding may spare them their run.
     pub may_be_empty: bool,

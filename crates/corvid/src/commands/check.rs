@@ -182,7 +182,8 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         plan: plan.def().name.clone(),
         content_hash: plan.content_hash().to_string(),
         tasks: plan.task_count(),
-        runtime_s: (total(|block| block.runtime) / u128::from(SECOND)) as u64,
+        runtime_s: (total(|block| if block.rides() { 0 } else { block.runtime })
+            / u128::from(SECOND)) as u64,
         output_bytes: total(|block| block.output_bytes) as u64,
         forecast_used,
         late_tasks: outlook.doomed.iter().map(|doomed| doomed.count).sum(),

@@ -51,10 +51,11 @@ impl Desk<'_> {
         let mut prospects =
             Vec::from_iter(pending.iter().map(|(kind, _)| self.but_for_the_fleet(kind)));
         let mut stocks = BTreeMap::<Holding, Stock>::new();
-        for ((kind, tasks), prospect) in pending.iter().zip(&prospects) {
+        let carriers = carriers(pending);
+        for (((kind, tasks), prospect), carrier) in pending.iter().zip(&prospects).zip(&carriers) {
             let tasks = f64::from(*tasks) * f64::from(prospect.on_time[FUTURES / 2]);
             let stock = stocks.entry(holding(kind)).or_default();
-            if kind.output == 0 {
+            if carrier.is_none() {
                 stock.work += tasks * work_of(kind);
                 stock.bytes += tasks * kind.lead_bytes as f64;
             }
@@ -88,11 +89,17 @@ impl Desk<'_> {
         let places = Vec::from_iter(pending.iter().map(|(kind, _)| shop.place_of(holding(kind))));
         Box::new(move || {
             let futures = Vec::from_iter((0..FUTURES).map(|it| shop.play(&meetings, &cuts, it)));
-            for (place, prospect) in places.into_iter().zip(&mut prospects) {
-                prospect.narrow(Limit::Slots, |future| 1.0 - futures[future][place].no_slot);
+            for ((&place, prospect), carrier) in places.iter().zip(&mut prospects).zip(carriers) {
+                let verdict = |future: usize| {
+                    let [own, its] = [place, carrier.map_or(place, |it| places[it])]
+                        .map(|it| futures[future][it]);
+                    let share = |it: Verdict| (1.0 - it.no_slot) * it.kept;
+                    if share(its) > share(own) { its } else { own }
+                };
+                prospect.narrow(Limit::Slots, |future| 1.0 - verdict(future).no_slot);
                 for limit in Verdict::LIMITS {
                     prospect.narrow(limit, |future| {
-                        let Verdict { cause, kept, .. } = futures[future][place];
+                        let Verdict { cause, kept, .. } = verdict(future);
                         if cause == limit { kept } else { 1.0 }
                     });
                 }
@@ -143,6 +150,22 @@ impl Desk<'_> {
         let left = due.saturating_sub(view.now) as f64;
         Way::after(left, (news_age(view, node).max(news_age(view, home)) as f64).min(left / 8.0))
     }
+}
+
+/// For each kind, the place of the one whose runs make it too. It then needs no slots, and fares no worse.
+fn carriers(pending: &[(Pending, u32)]) -> Vec<Option<usize>> {
+    let process = |kind: &Pending| {
+        Some((kind.process?, kind.lane.urgency.due.saturating_sub(kind.span), kind.node, kind.step))
+    };
+    let firsts =
+        pending.iter().enumerate().filter(|(_, (kind, tasks))| kind.output == 0 && *tasks > 0);
+    let firsts =
+        BTreeMap::from_iter(firsts.filter_map(|(at, (kind, _))| Some((process(kind)?, at))));
+    let carrier = |(kind, _): &(Pending, u32)| {
+        let at = *firsts.get(&process(kind)?)?;
+        (kind.output > 0 && pending[at].0.lane.urgency.due <= kind.lane.urgency.due).then_some(at)
+    };
+    pending.iter().map(carrier).collect()
 }
 
 /// A node that is in contact has told all that it has done, however old its last clock reading is.

@@ -48,6 +48,21 @@ fn work_that_is_shared_out_runs_each_process_once_as_the_outlook_expects() -> Ou
     Ok(())
 }
 
+#[test]
+fn under_overload_the_outlook_expects_the_other_output_of_each_preview_that_it_does() -> Outcome {
+    let mut world = basin(&meshes(600, "1m", "").replace("12h", "1h").replace("24 MB", "9 kB"));
+    world.connect_all(&ALL, FAST);
+    world.run_until(MINUTE)?;
+    let outlook = world.node(HOME).unwrap().inspect(0).outlook(world.plan_id(0).unwrap()).unwrap();
+    world.run_until(HOUR)?;
+    for (priority, truth) in audited(world).by_priority {
+        let (expected, truth) =
+            (outlook.by_priority[&priority].on_time, truth.tally.on_time as f64);
+        assert!((expected - truth).abs() < 0.15 * truth, "{priority}: {expected} for {truth}");
+    }
+    Ok(())
+}
+
 /// One contact of 2.8 MB has brought the plan to the rover, and its preview back.
 fn after_one_contact(fault: Option<FaultKind>) -> Result<Simulation, Box<dyn std::error::Error>> {
     let mut world = basin(&meshes(1, "10s", ""));

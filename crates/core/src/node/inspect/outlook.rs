@@ -292,6 +292,7 @@ impl<'a> Inspector<'a> {
             put_off: None,
             lead_bytes: sizes.of(self, &known.plan, block),
             output_bytes: if block.is_on_request() { 0 } else { expected.output_bytes },
+            process: block.output().map(|_| block.runtime),
             output: block.output().map_or(0, |output| output.own),
             may_be_empty: block.may_be_empty(),
             hosts: None,
