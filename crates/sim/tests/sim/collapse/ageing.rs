@@ -176,11 +176,11 @@ fn what_a_start_loads_is_level_though_every_plan_waits_for_the_lost_rover() -> O
 }
 
 /// The gather has one of its two inputs, and that is released. The frame for the other was never taken.
-fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
-    let keys = "kind = 'work'\nruntime = '600s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
+fn unfinished(more: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let keys = "kind = 'work'\nruntime = '600s'\noutput_size = '1 kB'\ndeadline = '2 sol'\n";
     let plan = format!(
         "[[tasks]]\nname = 'mesh/sol-0/{{r}}'\neach = {{ r = '1..2' }}\ninputs = ['raw/sol-0/{{r}}']\n\
-         near = 'rover-{{r}}'\n{keys}[[tasks]]\nname = 'map/sol-0'\ninputs = ['mesh/sol-0/{{1..2}}']\n{keys}"
+         near = 'rover-{{r}}'\n{keys}[[tasks]]\nname = 'map/sol-0'\ninputs = ['mesh/sol-0/{{1..2}}']\n{keys}{more}"
     );
     let script = Script::new().rovers(2, "64 GB").landers(3).submit("lander-1", &plan);
     let mut world =
@@ -194,7 +194,12 @@ fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
         world.run_for(HOUR)?;
     }
     world.run_until(8 * SOL)?;
-    for node in all {
+    Ok(world)
+}
+
+fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
+    let world = unfinished("")?;
+    for node in world.scenario().fleet.ids() {
         assert!(look(&world, node).unfiled_states().is_empty());
         assert_eq!(look(&world, node).recent_states(0).0.len(), 1, "it does not count as finished");
     }
@@ -269,22 +274,13 @@ fn a_term_outlasts_the_nights_of_a_fleet_with_four_nodes_that_never_sleep() -> O
 
 #[test]
 fn a_plan_is_not_filed_before_its_last_edition() -> Outcome {
-    let keys = "kind = 'work'\nruntime = '600s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
-    let plan = format!(
-        "[[tasks]]\nname = 'mesh/{{r}}'\neach = {{ r = '1..2' }}\ninputs = ['raw/{{r}}']\n{keys}\
-         [[tasks]]\nname = 'map'\ninputs = ['mesh/{{1..2}}']\ngather = true\n\
-         editions = {{ at = ['5 sol'] }}\n{keys}"
-    );
-    let mut world = Script::new().rovers(1, "64 GB").landers(3).submit("lander-1", &plan).start();
-    let all @ [rover, home, ..] = world.ids(PRESENT);
-    world.connect_all(&all, FAST);
-    world.put_now(rover, "raw/1", MB)?;
-    world.run_until(4 * SOL)?;
-    for node in all {
+    let mut world = unfinished("gather = true\neditions = { at = ['9 sol'] }")?;
+    let [home] = world.ids(["lander-1"]);
+    for node in world.ids(PRESENT) {
         world.inject(node, FaultKind::Crash { lasting: HOUR / 60 });
         world.run_for(HOUR)?;
     }
-    world.run_until(6 * SOL)?;
+    world.run_until(10 * SOL)?;
     assert_eq!(look(&world, home).bare_states().len(), 2, "an edition is a plan");
     Ok(())
 }
