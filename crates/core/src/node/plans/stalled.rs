@@ -14,7 +14,6 @@ use crate::ledger::{BatchId, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::inspect::Chances;
 use crate::node::storage::Place;
-use crate::time::SOL;
 
 /// A plan whose unfinished tasks have more inputs than this stays in memory.
 const MOST_INPUTS: u64 = 100_000;
@@ -52,14 +51,6 @@ impl PlansMut<'_> {
             return None;
         }
         let (known, mut open, mut inputs) = (&self.plans[&plan], Vec::new(), 0);
-        // An edition that was missed is made up for during a sol.
-        if known
-            .edition_times()
-            .last()
-            .is_some_and(|at| self.cx.sure_time() <= at.saturating_add(SOL))
-        {
-            return None;
-        }
         for (tasks, cell) in batches.iter().flat_map(|it| self.cx.ledger.tasks(plan, it.tasks())) {
             if !cell.is_uneventful() {
                 return None;
