@@ -1,6 +1,7 @@
 //! Correcting a plan, and following its corrections.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
 
 use axum::Json;
 use axum::body::Body;
@@ -9,6 +10,7 @@ use corvid_api::{
     Code, Follower, NameQuery, Part, PlanQuery, ReviseQuery, Revised, Revisions, Selection, View,
     words,
 };
+use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{Inspector, Kin, Latest};
 use corvid_core::plan::{self, Fork, Plan};
@@ -93,6 +95,7 @@ pub async fn revisions(
         api.study(stale, take, |kin, _| (kin.first, kin.latest_by_plan())).await?.answer;
     let mut latest = latest?;
     latest.entry(first).or_default();
+    api.check_up_to_date(latest.clone(), stale).await?;
     let take = move |node: &Inspector| {
         let (mut parts, mut states) = (Vec::new(), Vec::new());
         for (id, tasks) in latest {
@@ -118,10 +121,39 @@ pub async fn revisions(
 #[utoipa::path(get, path = "/v1/latest", params(NameQuery), responses((status = 200, body = View<String>)))]
 pub async fn latest(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<String> {
     extract::check_names(std::slice::from_ref(&query.name))?;
-    api.view(query.stale, move |node| Ok(node.latest(&query.name)?)).await
+    let find = move |node: &Inspector| {
+        let latest = node.latest(&query.name)?;
+        Ok((node.producer(&latest), latest))
+    };
+    let View { as_of, answer: (task, latest) } = api.view(query.stale, find).await?.0;
+    api.check_up_to_date(task.iter().map(|it| (it.plan, vec![it.alone()])).collect(), query.stale)
+        .await?;
+    Ok(Json(View { as_of, answer: latest }))
 }
 
 impl Api {
+    /// Refuses tasks that nothing is known to replace, and that are out of date all the same.
+    async fn check_up_to_date(
+        &self,
+        tasks: BTreeMap<PlanId, Vec<Range<u32>>>,
+        stale: bool,
+    ) -> Result<()> {
+        let take = move |node: &Inspector| Ok((node.ancestry(tasks.keys().copied()), tasks));
+        let checked = self.study(stale, take, move |(ancestry, tasks), _| {
+            if let Some(revision) = ancestry.awaited.as_ref().filter(|_| !stale) {
+                return Err(refuse(
+                    Code::NotHere,
+                    format!("the revision {revision} has not all reached this node"),
+                ));
+            }
+            let ids = tasks.into_iter().flat_map(|(plan, runs)| {
+                runs.into_iter().flatten().map(move |index| TaskId { plan, index })
+            });
+            ancestry.check(ids).map_err(|outdated| refuse(Code::Ambiguous, outdated))
+        });
+        checked.await?.answer
+    }
+
     /// The tasks that now stand for these, by the ids of their plans. `None` unless the plan was revised.
     pub async fn successors(
         &self,

@@ -37,11 +37,14 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
         let lost_with = node.lost_with(&name);
         let outputs = node.outputs(&name);
-        let successors = match node.latest(&name) {
+        let latest = node.latest(&name);
+        let is_dropped = latest.as_ref().is_err_and(|fork| fork.names.is_empty());
+        let successors = match latest {
             Ok(latest) => Vec::from_iter(Some(latest).filter(|latest| *latest != name)),
             Err(fork) => fork.names,
         };
         let predicate = match (&task, &datasets[..]) {
+            _ if is_dropped => "was dropped by a revision of its plan".into(),
             _ if let [latest] = &successors[..] => {
                 format!("has been revised as {latest}, which `get --latest` reads")
             }

@@ -136,7 +136,9 @@ impl Inspector<'_> {
         let since =
             plans[&of].header.submitted.min(self.mission_time()).saturating_sub(EARLIEST_READER);
         let recent = self.headers().into_iter().filter(|(_, header)| header.submitted >= since);
-        let ids = BTreeSet::from_iter(recent.map(|(id, _)| id).chain(plans.open_ids()));
+        let ids = BTreeSet::from_iter(
+            recent.map(|(id, _)| id).chain(plans.open_ids()).chain(plans.filed.stalled()),
+        );
         ids.into_iter().filter_map(|id| Some((id, self.plan(id)?.inputs_outline()))).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! A program cannot tell a revision or an edition from a first run.
+//! A program cannot tell a revision or an edition from a first run, and a reader can.
 
 use super::{block, fleet};
 use crate::support::Basin;
@@ -26,4 +26,20 @@ fn a_program_sees_the_names_that_the_planner_wrote() {
     basin.run("l1", &format!("edition {map}")).exits(0);
     let edition = basin.run("l1", &format!("get {map} --best --timeout 60s")).exits(0);
     assert_eq!(edition.out, "map 0-a.csv 1-model_0123abcd\n");
+}
+
+#[test]
+fn the_latest_of_a_result_that_is_built_on_a_replaced_one_is_refused_until_it_is_revised() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("a", "echo old > $1", ""));
+    basin.run("l1", "wait p --timeout 60s").exits(0);
+    basin.write("p.toml", format!("name = 'p'\n{}", block("a", "echo new > $1", "")));
+    basin.run("l1", "submit p.toml --revises p").exits(0);
+    basin.hand_out("q", &block("b", "cp $2 $1", "inputs = ['a']")).says("has been revised");
+    basin.run("l1", "wait q --timeout 60s").exits(0);
+    for words in ["get b --latest", "get --plan q --latest -o out", "wait q --latest"] {
+        basin.run("l1", words).exits(1).says("b is built on a, which a revision has replaced");
+    }
+    basin.run("l1", "submit q.toml --revises q").exits(0);
+    assert_eq!(basin.run("l1", "get b --latest --timeout 60s").exits(0).out, "new\n");
 }
