@@ -68,4 +68,5 @@ With no rover destroyed, the simulation saves everything. So the earlier runway 
 
 With ten days in place of 14, case A refused 523. One rover with poor links had 43 GB of double copies and no room. Half of a double copy counts as room, so it looked the roomiest of its team.
 Its teammates evidently left those packs to it, and sent single copies. Nothing in the chosen rules prevents that, though it did not happen in their runs.
-With [this patch](a-fuller-keeper-is-not-waited-for.patch), a pack is not left to a keeper that is behind and has less real room. It has not been measured, and has no test.
+With [this patch](a-fuller-keeper-is-not-waited-for.patch), a pack is not left to a keeper that is behind and has less real room. With it, case A refused 319 at ten days.
+At the chosen 14, A went from 261 to 234 and C from 43 to 57, which is no clear gain. So it was left out, and has no test.
