@@ -171,7 +171,7 @@ class Client:
         file of a folder, with the folder's hash.
         """
         name, is_inside, path = name.partition("//")
-        name = self.latest(name) if latest else name
+        name = self.latest(name, timeout=timeout) if latest else name
         plain = name
         edition = (
             self._best_edition(name, timeout, priority, withdrawn) if best else None
@@ -265,10 +265,13 @@ class Client:
         query = {"plan": plan, "stale": self._stale}
         return cast(View[Revisions], self.call("GET", "revisions", query))
 
-    def latest(self, name: str) -> str:
+    def latest(self, name: str, *, timeout: float | None = 30) -> str:
         """The dataset that revisions have put in this one's place, or else itself."""
         query = {"name": name, "stale": self._stale}
-        return cast(str, self.call("GET", "latest", query)["answer"])
+        for _ in _attempts(timeout, "the node is still catching up"):
+            if view := self._unless_catching_up("GET", "latest", query):
+                break
+        return cast(str, view["answer"])
 
     def status(self, plan: str) -> View[PlanStatus]:
         """`plan` is a plan's id or name, here and below."""

@@ -242,10 +242,17 @@ pub async fn failures(
 ) -> Answer<Vec<Failure>> {
     api.view(query.stale, move |node| {
         let unknown = || refuse(Code::Unknown, format!("this node knows no task {:?}", query.name));
-        let tasks = node.producers(&query.name);
-        tasks.first().ok_or_else(unknown)?;
-        let failures = tasks.into_iter().flat_map(|task| node.failures(task, &query.name));
-        let mut failures = Vec::from_iter(failures);
+        let names = match node.producer(&query.name) {
+            Some(_) => vec![query.name.clone()],
+            None => node.outputs(&query.name),
+        };
+        names.first().ok_or_else(unknown)?;
+        let mut failures = Vec::new();
+        for name in &names {
+            failures.extend(
+                node.producers(name).into_iter().flat_map(|task| node.failures(task, name)),
+            );
+        }
         failures.sort_by_key(|(run, _)| {
             (run.failure().is_some_and(|it| !it.retried), run.epoch, run.id.attempt)
         });

@@ -89,3 +89,35 @@ fn a_bundle_that_changed_on_the_disk_is_made_again_even_if_its_parts_did_too() {
     fleet.0.restart("r3");
     assert_eq!(fleet.told_on("r3", "first"), "one");
 }
+
+#[test]
+fn a_rollout_fails_no_repeat_of_a_standing_plan_though_a_rover_is_cut_off() {
+    let fleet = Deployed::of(3, 3);
+    fleet.sign_bundle(1, "one");
+    fleet.until_unpacked("r3", "one");
+    let task =
+        "name = 'told/{sol}/{r}'\neach = { r = '1..3' }\nkind = 'tell'\ninputs = ['raw/r{r}']";
+    let estimates = "runtime = '1s'\noutput_size = '1 kB'\ndeadline = '9h'";
+    let head = "name = 'daily'\nrepeat = { every = '1m', last = 1 }";
+    fleet.0.write("daily.toml", format!("{head}\n[[tasks]]\n{task}\n{estimates}"));
+    fleet.until("r1", "submit daily.toml", |_| true);
+    fleet.until("r3", "tasks daily-1", |ran| !ran.mentions("unknown"));
+
+    fleet.0.isolate("r3");
+    fleet.sign_bundle(2, "two");
+    fleet.until_unpacked("r2", "two");
+    for rover in ["r1", "r2", "r3"] {
+        fleet.0.put(rover, &format!("raw/{rover}"), "frame");
+    }
+    assert_eq!(fleet.told_on("r2", "apart"), "two");
+    fleet.0.fleet.rejoin("r3");
+
+    for sol in 0..2 {
+        fleet.0.run("r1", &format!("get --plan daily-{sol} -o out --follow")).exits(0);
+        for rover in 1..=3 {
+            assert_eq!(fleet.0.read(&format!("out/told/{sol}/{rover}")), "one");
+        }
+    }
+    fleet.until_unpacked("r3", "two");
+    assert_eq!(fleet.told_on("r3", "back"), "two");
+}

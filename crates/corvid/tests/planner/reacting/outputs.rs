@@ -55,6 +55,7 @@ fn an_order_for_a_task_is_for_all_its_outputs_and_a_missing_file_fails_only_its_
     basin.run("l1", "wait p --timeout 60s").exits(1);
     assert_eq!(basin.run("l1", "tasks p --state accepted --json").names(), ["mesh/preview"]);
     basin.run("l1", "logs mesh/cloud").says("large");
+    basin.run("l1", "logs mesh").says("large");
 }
 
 #[test]
