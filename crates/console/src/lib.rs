@@ -23,9 +23,7 @@ macro_rules! modules {
 /// declare the same name, and no import renames one.
 const MODULES: &[(&str, &str)] = &modules![
     "dom.js",
-    "editions.js",
     "words.js",
-    "revisions.js",
     "route.js",
     "live.js",
     "recording.js",
@@ -34,6 +32,8 @@ const MODULES: &[(&str, &str)] = &modules![
     "charts.js",
     "output.js",
     "outlook.js",
+    "editions.js",
+    "revisions.js",
     "orders.js",
     "views/plans.js",
     "views/plan.js",
