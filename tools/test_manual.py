@@ -5,6 +5,8 @@ CORVID names the program. A block of `sh` that follows `<!-- not run -->` is lef
 """
 
 import fcntl
+import hashlib
+import json
 import os
 import re
 import socket
@@ -74,6 +76,37 @@ def follow(*pages: str) -> str:
     return shell.stdout
 
 
+def survey_without_a_fleet() -> list[str]:
+    """What the guide must print of its results, from the same programs run one by one."""
+    program = Path(os.environ["CORVID"]).resolve()
+    with tempfile.TemporaryDirectory() as folder:
+
+        def run(out: str, *words: str) -> Path:
+            subprocess.run(
+                [program, "kind", *words, "--out", out], cwd=folder, check=True
+            )
+            return Path(folder, out)
+
+        run(".", "survey", "--rovers", "3")
+        findings, meshes = [], []
+        for stop in [f"raw/rover-{r}/stop-{s}" for r in "123" for s in "123"]:
+            spectra = [f"{stop}/spectra.csv", "library/minerals.csv"]
+            found = run("found", "classify", *spectra, "--seek", "kaolinite,gypsum")
+            findings.append(found.read_bytes())
+            for frame in "123456" if json.loads(findings[-1])["sought"] > 2 else "":
+                pair = [
+                    f"{stop}/{frame}/{it}"
+                    for it in ["left.png", "right.png", "camera.json"]
+                ]
+                meshes.append(str(run(f"{stop}/{frame}.obj", "stereo", *pair)))
+        basin = run("map", "hazard", *meshes).read_bytes()
+    return [
+        "\t".join(f'  "sought": {json.loads(it)["sought"]},' for it in findings),
+        f"{hashlib.sha256(basin).hexdigest()}  results/map",
+        f"{hashlib.sha256(b''.join(findings[:3])).hexdigest()}  -",
+    ]
+
+
 class Manual(unittest.TestCase):
     def test_every_link_leads_somewhere(self) -> None:
         names = subprocess.check_output(
@@ -95,6 +128,7 @@ class Manual(unittest.TestCase):
             "\n4\n15\n31\n",
             "did not find that sought is above 2",
             "is an edition with",
+            *survey_without_a_fleet(),
             "accepted results in results",
             "unexpected argument '--slop'",
             "0 kept, 1 to run",
