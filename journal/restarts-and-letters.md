@@ -15,6 +15,9 @@ each after the last is repaired, could all answer one stale proposal with empty 
 | No spare seat goes to a node whose news comes by letter. Even a term that never opened must be ended by its members | 492, 944 |
 | Where a member is heard by letter, the turn passes on after four attempts, in place of the rule of two starts. That rule ended at the one steady node, in the farthest corner | All three |
 
+The second change went too far. On the one-way Mars traces, a spare seat on Earth gives the last vote, and without it the median wait rose from 18.0 to 20.9 hours.
+So an open term still gains such a member, unless that has been known to restart. All three seeds pass with that.
+
 Also *dropping* a member that is heard by letter was built and lost. Each side of the link then dropped the other's spares, over 400 times in seeds 12 and 134.
 
 **What is left.** If most first witnesses restart more often than a round trip between any two takes, no term opens.

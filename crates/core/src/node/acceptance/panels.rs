@@ -33,6 +33,8 @@ pub struct Panels {
     all: BTreeMap<PanelId, Panel>,
     /// Those to be reviewed, each with when on the local clock.
     due: BTreeMap<PanelId, Millis>,
+    /// See [`Choosing::restless`]. None leaves it, or a term would change just because time had passed.
+    restless: BTreeSet<NodeId>,
     has_standing: bool,
     /// Nothing has happened to a handover since this node last looked at it.
     has_signed: bool,
@@ -239,6 +241,10 @@ impl AcceptanceMut<'_> {
             (panel.stays_until, panel.stalled_since) = (self.cx.now + stay, None);
             return self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
         }
+        let has_restarted = |&node: &NodeId| {
+            self.cx.clocks.uptimes(node, Millis::MAX, self.cx.now).nth(1).is_some()
+        };
+        self.acceptance.panels.restless.extend(self.cx.heard_by_letter().filter(has_restarted));
         let foremost = panel.foremost.map(|(_, plan)| plan);
         let team = self.cx.fleet.team_with_panel(&terms.witnesses);
         let circle = team.map(|team| self.circle(&team, foremost, panel.has_team_plans));
@@ -333,6 +339,7 @@ impl AcceptanceMut<'_> {
             circle,
             has_outgrown: self.selection().has_outgrown(&terms.witnesses),
             term_age: self.cx.now - panel.opened.1,
+            restless: &self.acceptance.panels.restless,
             candidates: &|| self.selection().candidates(),
             share_fate: &|a, b| self.selection().share_fate(a, b),
         };

@@ -61,6 +61,8 @@ pub struct Choosing<'a> {
     pub has_outgrown: bool,
     /// How long this start has known the open term, or has run if it knows none.
     pub term_age: Millis,
+    /// The nodes that are heard by letter, and have been known to restart.
+    pub restless: &'a BTreeSet<NodeId>,
     /// All other nodes that are not retired, nearest first.
     pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
     /// Whether one cut is likely to part both nodes from this one.
@@ -252,9 +254,10 @@ impl Attendance {
         let is_eligible = |&&(node, seen): &&(NodeId, Sighting)| {
             let is_fresh = seen.is_linked || seen.silence < choosing.term_age;
             // Even a term that never opens must be ended by its members, each within one start. That
-            // may never happen if a round trip takes hours.
-            let is_near = is_witness(node) || !seen.is_mailed;
-            self.is_present(&seen) && (is_fresh && is_near || voters.contains(&node))
+            // may never happen if a round trip takes hours, and they restart.
+            let is_steady = terms.opened().is_some() && !choosing.restless.contains(&node);
+            let is_safe = is_witness(node) || !seen.is_mailed || is_steady;
+            self.is_present(&seen) && (is_fresh && is_safe || voters.contains(&node))
         };
         let mut members: Vec<StartId> = Vec::new();
         let is_new = |members: &[StartId], node| members.iter().all(|start| start.node != node);

@@ -49,6 +49,11 @@ impl Context {
         self.postmarks.extend(all.into_iter().map(|it| (it.start.node, it)));
     }
 
+    /// The nodes of which a letter has ever brought the latest news.
+    pub fn heard_by_letter(&self) -> impl Iterator<Item = NodeId> {
+        self.postmarks.keys().copied()
+    }
+
     /// The last that the start is known to have given.
     fn reading_s(&self, start: StartId) -> u32 {
         let reading = self.clocks.bound(start, self.now) - self.clocks.unheard_for(start, self.now);
