@@ -149,6 +149,11 @@ impl Letter {
         self.pieces.retain(is_filled);
     }
 
+    /// For a simulation, which fills no letter: leaves out the pieces of the packs that cannot be read.
+    pub fn leave_out(&mut self, is_gone: impl Fn(PackId) -> bool) {
+        self.pieces.retain(|(piece, _)| !is_gone(piece.pack));
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("every letter has an encoding")
     }

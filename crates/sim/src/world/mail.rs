@@ -114,11 +114,12 @@ impl World {
         self.later(id, 0, Stimulus::Mail(outcome));
     }
 
-    fn post(&mut self, id: NodeId, to: NodeId, letter: Letter) {
+    fn post(&mut self, id: NodeId, to: NodeId, mut letter: Letter) {
         let direction = LinkId::between(id, to).direction(id);
         // Once a contact is over, the peer may be in another world.
         let is_near = self.hosts[id].contacts.contains(&direction.link);
         let Some(pass) = is_near.then(|| self.pass(direction)).flatten() else { return };
+        letter.leave_out(|pack| !self.hosts[id].disk.has_whole(pack));
         let (text, payload) = (letter.encode().len() as u64, letter.payload_bytes());
         // The length of a filled piece takes up to two bytes more.
         let bytes = text + payload + 2 * letter.pieces().count() as u64;
@@ -131,9 +132,11 @@ impl World {
         self.hosts[to].tally.payload_bytes += payload;
 
         let disk = &self.hosts[id].disk;
-        let manifests = letter.consigned().filter_map(|it| disk.manifest(it).cloned()).collect();
+        // A real reader works the whole hashes out from the pieces, whichever letter consigns them.
+        let named = letter.consigned().chain(letter.pieces().map(|piece| piece.pack));
+        let manifests = named.filter_map(|it| disk.manifest(it).cloned()).collect();
         let packs = letter.pieces().map(|piece| piece.pack);
-        let rotten = packs.filter(|&it| disk.is_rotten(it) || !disk.has_whole(it)).collect();
+        let rotten = packs.filter(|&it| disk.is_rotten(it)).collect();
         let posted = Posted { letter, at: self.time, manifests, rotten }.into();
         self.schedule(left, Happening::LetterLeft(direction, pass, posted));
         let lead = micros(self.setting.options.gather + 2 * self.setting.options.fsync);
