@@ -27,6 +27,9 @@ Fetches that are under way in sessions are bounded only by their windows, as bef
 The check that shields begun packs counted on copies that are deleted only after partial packs, and eviction then took the longest idle part whatever its urgency.
 Both now use one order. A pack also loses its shield an hour after its sender has stopped asking about it.
 
+Seed 3000000229 still stalled after that. A pack that has come to rest elsewhere counted as needless on a rover that only passes it on, and needless parts go first, also for replayed letters.
+No pack is needless now while its sender asks about it, and the seed passes.
+
 ## Other faults of the post
 
 Each row has a test in `sim/tests/sim/letters/spool.rs`.
@@ -39,6 +42,8 @@ Each row has a test in `sim/tests/sim/letters/spool.rs`.
 | A spool that could not be written had a pack sent in every round trip | The reader just reported it missing | It is put off for as long as it has been failing, up to 12 hours: at most 10 tries in 60 round trips |
 | 40 packs took 71 minutes through a relay with room for three | The pause after a refusal doubled up to 20 minutes, and no success ended it | A pack that is taken ends it |
 | The same | Two landers relieved the relay at once. Their tokens pushed out the archive's, and the pack crossed again | A relay, and a lander that relieves one, stay below the archive's token |
+
+Seed 3000000709 then had a node announce a result with a cut hash. The simulator posted pieces of a pack that its sender had deleted, and took one for sound. It now leaves them out, as the daemon does.
 
 In 30 minutes, 21 of those 40 packs crossed with neither change, 24 with the first, 33 with the second, and all with both.
 Letting only a lander that is asked relieve a relay was built and lost: the relay jammed, and carried 1,120 MB of 5,400.

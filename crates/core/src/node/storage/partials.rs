@@ -51,6 +51,8 @@ impl StorageMut<'_> {
                         .iter()
                         .any(|&node| cell.awaited_by(node))
                     && self.wanted_names(manifest).next().is_none()
+                    // Its sender is still at it, perhaps for a node that lies beyond this one.
+                    && !self.transport.is_asked_about(manifest.id)
         })
     }
 

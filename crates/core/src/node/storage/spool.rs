@@ -116,7 +116,8 @@ impl StorageMut<'_> {
         let (pack, idle_for) = (incoming.manifest.id, self.cx.now - incoming.since);
         let is_coming = self.storage.spool.ranges.contains_key(&pack)
             && idle_for < self.cx.fleet.silence
-            && (idle_for < LAST_WORD || self.transport.is_asked_about(pack));
+            && (idle_for < LAST_WORD || self.transport.is_asked_about(pack))
+            && !self.is_needless(&incoming.manifest);
         is_coming.then(|| urgency(&incoming.manifest))
     }
 
