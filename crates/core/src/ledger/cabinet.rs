@@ -43,7 +43,7 @@ pub struct Card<'a> {
 }
 
 impl Volume {
-    pub fn without_body(&self) -> Self {
+    fn without_body(&self) -> Self {
         Self { cards: self.cards.clone(), body: Bytes::default() }
     }
 

@@ -105,9 +105,11 @@ impl Node {
             false
         });
         let (cabinet, fleet) = (self.cx.ledger.cabinet().clone(), self.cx.fleet.clone());
+        let is_scoped = self.cx.sync.is_scoped();
         let mut acceptance = std::mem::take(&mut self.acceptance);
-        let left = (self.plans_mut())
-            .load_volumes(volumes, |plan, header| acceptance.note_filed(plan, header, &fleet));
+        let left = (self.plans_mut()).load_volumes(volumes, |plan, header| {
+            acceptance.note_filed(plan, header, &fleet, is_scoped)
+        });
         self.acceptance = acceptance;
         let cards = left.iter().flat_map(|(&number, it)| cabinet.current_cards(number, it));
         self.storage_mut().load_cards(cards);

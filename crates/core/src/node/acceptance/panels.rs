@@ -108,8 +108,13 @@ impl Panels {
 }
 
 impl super::Acceptance {
-    pub fn note_filed(&mut self, plan: PlanId, header: &Header, fleet: &Fleet) {
+    /// Only where sync `is_scoped` do findings name filed plans.
+    pub fn note_filed(&mut self, plan: PlanId, header: &Header, fleet: &Fleet, is_scoped: bool) {
         self.panels.add_plan(plan, header, fleet);
+        let panel = self.panels.all.entry(PanelId::of(&header.witnesses)).or_default();
+        if !is_scoped && panel.foremost.is_some_and(|(_, foremost)| foremost != plan) {
+            panel.plans.remove(&plan);
+        }
     }
 }
 
