@@ -270,6 +270,7 @@ fn about_task(
         }
         Wait::Start(wait) => format!("waits for its plan to begin in {}{held}", span(view::seconds(wait))),
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
+        Wait::Throttle => format!("has its inputs and waits for a free slot, of which a throttle leaves too few{held}"),
         Wait::Wake => format!(
             "would not end before this node sleeps, so it waits for a later wake or another node{held}"
         ),

@@ -243,6 +243,8 @@ fn a_throttle_stops_only_the_runs_that_are_too_many() -> Outcome {
     world.connect_all(&ALL, FAST);
     world.run_until(HOUR)?;
     world.command(ROVER, Command::Throttle { node: ROVER, slots: 2, after: 0, lasting: SOL })?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!((0..3).filter(|&task| wait_of(&world, task) == Wait::Throttle).count(), 1);
     world.run_until(3 * HOUR + 10 * MINUTE)?;
     assert_eq!(finals(&world), 2);
     audited(world);

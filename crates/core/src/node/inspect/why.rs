@@ -51,6 +51,8 @@ pub enum Wait {
     Wake,
     /// This node's budget for the next sol.
     Budget,
+    /// A slot on this node, which a throttle has left fewer of.
+    Throttle,
     /// Slots for its run on this node, which stands still.
     Resumption,
     /// Room on this node's disk, or a node to hand it to.
@@ -229,6 +231,11 @@ impl Inspector<'_> {
             Some(State::Ready) if curfew == Some(Curfew::Budget) => Wait::Budget,
             Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
                 Wait::Room
+            }
+            Some(State::Ready)
+                if self.node.work.slot_count(&self.node.cx) < self.node.cx.spec().slots =>
+            {
+                Wait::Throttle
             }
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) if self.node.work.is_suspended(task) => Wait::Resumption,
