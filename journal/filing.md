@@ -40,6 +40,8 @@ because, as [the earlier page](collapse.md) found, large plans seldom finish. Th
 These are second starts, after one that filed the plans. By extrapolation 200,000 take 113 MB and 0.5 s of CPU, against an aim of 64 MB.
 By arithmetic about half of the 380 bytes a plan are its findings in the panel's terms.
 
+[Later figures](starting-on-an-old-store.md) replace these.
+
 ## Abridging did not earn its place
 
 | 20 rovers at the reference load, after 6 sols | With abridging | With filing |

@@ -15,4 +15,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | `wait` [goes on](saying-that-raw-data-is-lost.md) for a task whose raw input went with a destroyed node. `why` says that it may be lost | Read |
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
+| A task that is throttled in every start of its node [never ends there](pausing-a-run.md#what-is-left), unless it is `suspendable` or keeps checkpoints | Read |
+| A peer's `why` said that a task was running, some seconds after its holder's slot-hours had stopped it | Seen once |
 | A run stays sure after [a pause that the warden cannot see](pausing-a-run.md#what-is-left), as of one untraced step. That may cut a blocked write short | Read |
