@@ -12,7 +12,7 @@ use crate::ledger::dossier::DossierId;
 use crate::ledger::{Header, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::signals::Signal;
-use crate::plan::{Register, Series};
+use crate::plan::{Plan, Register, Series};
 
 /// A prefix with fewer slashes stands for no names but itself, since later plans are likely to share it.
 const LEAST_SLASHES: usize = 2;
@@ -53,11 +53,13 @@ impl PlansMut<'_> {
             let quiet = (may_leave && !known.open_batches.is_empty())
                 .then(|| self.cx.ledger.quiet_dossiers(plan, version));
             let stalled = quiet.flatten().and_then(|all| Some((self.stall_of(plan, &all)?, all)));
-            let (stall, batches) = stalled.unzip();
+            let (stall, batches) = stalled.filter(|_| self.can_read_again(plan)).unzip();
             for batch in batches.unwrap_or_else(|| self.cx.ledger.fileable(plan, version)) {
                 if batch.number > 0 {
                     dossiers.push((DossierId::Batch(batch), Vec::new()));
-                } else if may_leave && known.open_batches.is_empty() || stall.is_some() {
+                } else if stall.is_some()
+                    || may_leave && known.open_batches.is_empty() && self.can_read_again(plan)
+                {
                     dossiers.push((DossierId::Batch(batch), self.note_of(plan, stall.as_ref())));
                 }
             }
@@ -79,6 +81,11 @@ impl PlansMut<'_> {
         }
         self.plans.directory.filed.sort();
         is_done
+    }
+
+    /// A damaged message can have replaced a part of the definition since the plan was read.
+    fn can_read_again(&self, plan: PlanId) -> bool {
+        self.cx.ledger.definitions(plan).any(|it| Plan::from_bytes(&it, &self.cx.fleet).is_ok())
     }
 
     fn note_of(&self, plan: PlanId, stall: Option<&Stall>) -> Vec<u8> {
