@@ -75,7 +75,12 @@ Raw data that only drained filled an archive. It keeps a twentieth free, so what
 | **A quarter that only data in danger or a pressed sender may take** | Kept. An archive takes no tokens within it, so one fetch makes way for the next |
 
 A sender is pressed once it is half full, since the way can close for weeks. A relay never is, as it is always full. The price is that an unsaved pack waits two hours for that quarter, if no other node is in reach.
-Landers that are over half full and linked straight to an archive still fill it to the old twentieth.
+
+At first a pressed sender could take the whole quarter. On real nodes, landers of 280 MB then put 184 MB on an archive of 200, and a fetch of 30 MB never came.
+It now leaves an eighth of the disk. In simulation, a fetch of 40 MB reaches an archive of 400, which used to fill to 370. A fetch of over an eighth still fails.
+
+The sender applies this, from the room that the archive last told less what is on its way. The archive could refuse instead (argued only), but it cannot tell relief from a repair,
+and a courier holds back all packs of about a refused size. Several senders at once can still overshoot. So can data with one copy, which is what full landers end up with.
 
 On six real nodes with folders, an archive of 40 MB took 28 of 60 MB. Four fetches of 4 MB and a delivery then came.
 

@@ -170,6 +170,14 @@ impl Storage {
                 || cx.fleet.role(node) == Role::Archive && is_half_full())
     }
 
+    /// How much of the room that a node offers for repairs is closed to data that only presses its
+    /// sender. With the reserve, it is half of what an archive keeps for deliveries and fetches.
+    pub fn closed_to_relief(&self, cx: &Context, node: NodeId) -> u64 {
+        let spec = cx.fleet.node(node);
+        let bytes = if spec.role == Role::Archive { spec.storage_bytes } else { 0 };
+        bytes / (2 * REQUESTS_SHARE) - bytes / RESULTS_SHARE
+    }
+
     /// A quick answer for the usual lander, which is far from full.
     pub(super) fn is_roomy(&self, cx: &Context) -> bool {
         self.shelf.used_bytes + self.reserve(cx) < self.capacity(cx) / 4

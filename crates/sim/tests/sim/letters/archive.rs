@@ -2,6 +2,7 @@
 
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use super::{DAY, LIGHT_TIME, Sky, ends, has};
@@ -66,6 +67,49 @@ fn landers_that_are_filling_up_may_take_that_room() -> Outcome {
     }
     world.run_until(2 * DAY)?;
     assert!(drained(&world, 28) >= 17, "{}", drained(&world, 28));
+    audited(world);
+    Ok(())
+}
+
+const ITEMS: u32 = 70;
+
+/// Two landers that are over half full have drained all that the archive will take.
+fn relieved(sky: Sky) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let script = Script::new().nodes("lander", 2, "storage = '800 MB'\nslots = 1");
+    let mut world = with_small_archive(script, sky).lasting("10d").start();
+    for item in 0..ITEMS {
+        world.put_now(ends(&world)[0], &format!("raw/{item}"), 10 * MB)?;
+        world.run_for(10 * MINUTE)?;
+    }
+    world.run_until(2 * DAY)?;
+    assert!(drained(&world, ITEMS) > 30, "{}", drained(&world, ITEMS));
+    Ok(world)
+}
+
+#[test]
+fn they_leave_half_of_it_to_a_fetch() -> Outcome {
+    let in_session = Sky::default().near("lander-1", "archive-1");
+    for sky in [Sky::default().both(0, 9 * DAY), Sky::default().both(DAY, 9 * DAY), in_session] {
+        let mut world = relieved(sky)?;
+        let [mars, earth] = ends(&world);
+        world.put_now(mars, "wanted", 40 * MB)?;
+        world.command(earth, Command::FetchAt(9, vec!["wanted".into()]))?;
+        let has_come = world.wait_for(4 * HOUR, |world| has(world, earth, "wanted"))?;
+        assert!(has_come, "{} items have drained", drained(&world, ITEMS));
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn data_that_has_lost_a_copy_may_take_the_other_half() -> Outcome {
+    let mut world = relieved(Sky::default().both(0, 9 * DAY))?;
+    let [mars, lost] = world.ids(["lander-1", "lander-2"]);
+    world.inject(lost, FaultKind::Destroy);
+    world.run_for(HOUR)?;
+    world.command(mars, Command::Retire(lost))?;
+    world.run_for(DAY)?;
+    assert!(drained(&world, ITEMS) > 35, "{}", drained(&world, ITEMS));
     audited(world);
     Ok(())
 }

@@ -308,7 +308,23 @@ impl TransportMut<'_> {
         let is_in_danger = !self.cx.suspects.is_sound(cell)
             && (cell.was_saved() || stored.waited(self.cx.now) > patience);
         is_in_danger
-            || drains && cell.kept_by(self.cx.me) && self.storage.is_pressed_towards(self.cx, to)
+            || drains
+                && cell.kept_by(self.cx.me)
+                && self.storage.is_pressed_towards(self.cx, to)
+                && self.leaves_room_for_requests(to, stored.usage.bytes)
+    }
+
+    /// The sender sees to this. The peer cannot tell relief from a repair, and one refusal would hold
+    /// back both.
+    fn leaves_room_for_requests(&self, to: NodeId, bytes: u64) -> bool {
+        let closed = self.storage.closed_to_relief(self.cx, to);
+        let Some(peer) = self.transport.receiver(to).filter(|_| closed > 0) else { return true };
+        let (told, on_its_way) = match self.transport.shipments_in_pass(to) {
+            Some(shipments) => (&shipments.load, shipments.bytes()),
+            None => (&peer.load, peer.courier.window.queued_bytes()),
+        };
+        let room = told.as_ref().map_or(0, |load| load.room_bytes + load.repair_room_bytes);
+        closed + on_its_way + bytes <= room
     }
 
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
@@ -413,13 +429,13 @@ impl TransportMut<'_> {
         holds_until.into_iter().for_each(|until| self.transport.shipping.withheld.add(pack, until));
         let (Carry { custody, rank }, stored) = (carry?, self.storage.shelf().get(pack)?);
         let cell = PackCell::clone(self.cx.ledger.pack(pack)?);
+        let repair = self.goes_before_results(to, stored, &cell);
         let Peer { courier, .. } = self.transport.receiver_mut(to)?;
         let has_manifest = courier.has_manifest(pack);
         let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
         courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
         let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
         holders.retain(|&node| !cell.kept_by(node));
-        let repair = self.goes_before_results(to, stored, &cell);
         let manifest = Brief::of(stored.manifest.clone());
         let message = match has_manifest {
             true => Message::Entrust { pack, cell, custody, repair, rank, holders },
