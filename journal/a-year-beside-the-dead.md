@@ -36,13 +36,13 @@ task of its plan needs neither to wake it, since that task's result is news of t
 - A lease is timed on the clock of the start that wrote it, and a forgotten clock is timed from zero. To keep those clocks would have added
   them to every contact for good. So a plan is filed only once its leases have ended, and its card says so.
 - The swarm found that witnesses must vote on a task that no node can run any more, with no news to prompt them. A new fleet file or retirement now takes all stalled plans back.
-- A tester found that a plan with an edition after its deadline never made it.
+- A model that tested it found that a plan with an edition after its deadline never made it.
 
 ## Findings
 
 A finding keeps a new term from accepting a second result. In a fleet of one basin, terms are sent after all tasks, so whoever has the terms has the
 accepted cells too. Chunks by digest, or a date below which all counts as closed, would need no such argument, but nodes would have to agree on them.
-A tester who read the argument found two breaks, and both are closed: the repair of a store could keep terms and lose a volume, and a fleet can outgrow its basin.
+A model that read the argument found two breaks, and both are closed: the repair of a store could keep terms and lose a volume, and a fleet can outgrow its basin.
 
 ## The first contact
 

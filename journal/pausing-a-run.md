@@ -40,7 +40,7 @@ Reading the code showed another fault. A job that is stopping keeps its cores un
 
 ## Pauses from outside
 
-A `SIGSTOP` from outside does the same harm as ours. It first made the run unsure. A second tester then got 65,537 bytes accepted in three ways:
+A `SIGSTOP` from outside does the same harm as ours. It first made the run unsure. A second model that tested it then got 65,537 bytes accepted in three ways:
 by freezing the node's cgroup for 0.2 s, by stopping a kind with `checks_writes`, which drops every doubt, and by stopping two runs alike.
 The table above had the last two already. So a paused run is now given up, as one is during which the kernel killed for memory.
 
@@ -57,7 +57,7 @@ The price: a machine that is suspended during every run of a task fails that tas
 
 | Option | Verdict |
 | --- | --- |
-| Delete the pause, as the tester proposed | The task would run unchecked during the warden's fsync, and steps that begin then would go untraced. |
+| Delete the pause, as the model that found the fault proposed | The task would run unchecked during the warden's fsync, and steps that begin then would go untraced. |
 | **Copy in a helper process, and ask the follower without ending it** | Built. The number is read before the checks, so they cover all that led to it. |
 
 A copy is dropped if its folder changes. So a program that deletes each checkpoint sooner than it can be read gets none kept.

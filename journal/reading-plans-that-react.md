@@ -11,7 +11,7 @@ the planner with tagged names, marker bytes and several plans for one file. This
 | How does a home know that a task runs? | A message after each load, only if a run lasts 5 minutes or more | A mark in the ledger would double the facts of every task. Inferring it from the load works only for a node with no queue |
 | What does `get --best` do if a fuller edition is on its way? | Waits until `--timeout`, then takes what is here and says so | Taking what is here at once makes `edition` followed by `get --best` give the old map |
 | How is a revised plan listed? | As index ranges of ordinary plans, which page as before | A listing by plain name needs a pass over all names for each of 20 pages |
-| Where does an order for a revised plan go? | To the tasks that now stand for the named ones. A withdrawal does not, since it is for good and often meant for the old results | At first orders went to the named plan alone. A tester found that `retry` then ran the replaced tasks, and `cancel` left the revision running |
+| Where does an order for a revised plan go? | To the tasks that now stand for the named ones. A withdrawal does not, since it is for good and often meant for the old results | At first orders went to the named plan alone. A model that tested it found that `retry` then ran the replaced tasks, and `cancel` left the revision running |
 | What becomes of an outdated file in a download's folder? | It is fetched anew if it has a successor, and otherwise named as a failure | Deleting it: nothing tells it from the planner's own file. Leaving it: new previews stood beside old clouds, with exit 0 |
 | Where does a read-only credential come from? | A hash of the full one | A second file needs `init`, a setting and a restart on every node. The price is that both are revoked together |
 

@@ -32,7 +32,7 @@ Finished plans lie on disk, indexed by their own names and the prefixes of their
 finds what replaces a name. A revision that only adds names needs the first, which is why revisions are numbered. No index of finished plans has
 their inputs, so the search for readers goes through the open plans and those from a week before the revised one on.
 
-## What a tester found
+## What a model found in testing
 
 A model that had not written the code found these within half an hour. The acceptance scenario had passed, since its programs ignored their inputs' names.
 
