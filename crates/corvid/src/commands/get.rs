@@ -1,6 +1,6 @@
 mod following;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::path::{Path, PathBuf};
 
@@ -150,6 +150,12 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
         };
     let mut content = download.content.clone();
     match &args.out {
+        Some(path) if content.empty && path.exists() => {
+            return Err(anyhow!(
+                "{name} is empty, so {} is not its result; delete that",
+                path.display()
+            ));
+        }
         out if content.empty => {
             output.note(format!("{name} is empty, so nothing was written; see `corvid why`."));
             if out.is_some() {
@@ -206,7 +212,7 @@ async fn name_full_disk(client: &Client, output: Output) {
     view.iter().filter_map(|view| output::full_disk(&view.as_of)).for_each(|it| output.note(it));
 }
 
-#[derive(Clone, Default, Serialize)]
+#[derive(Default, Serialize)]
 struct Report {
     /// Accepted results, and raw data, that are now in the folder.
     accepted: u64,
@@ -234,6 +240,7 @@ struct Row {
     needs_request: bool,
     /// A revision has replaced or dropped it.
     is_replaced: bool,
+    is_doubted: bool,
 }
 
 impl Row {
@@ -241,6 +248,7 @@ impl Row {
         Self {
             needs_request: task.on_request && !task.here,
             is_replaced: part.is_some_and(|part| !part.has(&task)),
+            is_doubted: task.withdrawn || task.flagged,
             state: task.state,
             name: task.name,
         }
@@ -308,7 +316,13 @@ async fn list(
         let is_final =
             sides.iter().any(|it| it.origin != Origin::Result || it.state == State::Accepted);
         let state = if is_final { TaskState::Accepted } else { TaskState::Local };
-        Row { name: sides[0].name.clone(), state, needs_request: false, is_replaced: false }
+        Row {
+            name: sides[0].name.clone(),
+            state,
+            needs_request: false,
+            is_replaced: false,
+            is_doubted: false,
+        }
     });
     Ok(Page { rows: names.collect(), next })
 }
@@ -337,9 +351,7 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     let parts = parts(client, output, args).await?;
     let report = match args.plan.as_ref().filter(|_| args.follow) {
         Some(plan) => following::follow(client, args, plan, folder).await?,
-        None => {
-            write_many(client, args, &parts, folder, Report::default(), &mut HashSet::new()).await?
-        }
+        None => write_many(client, args, &parts, folder, &mut HashMap::new()).await?,
     };
     let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
     if report.elsewhere > 0 {
@@ -357,25 +369,26 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     })
 }
 
-/// Adds to the `report` on the names that are `done`, and to those if the plan is followed.
+/// `done` has the names that earlier passes have dealt with, and whether each was empty. They are
+/// counted, but read again only if they have since been withdrawn or flagged.
 async fn write_many(
     client: &Client,
     args: &Args,
     parts: &[Part],
     folder: &Path,
-    report: Report,
-    done: &mut HashSet<String>,
+    done: &mut HashMap<String, bool>,
 ) -> anyhow::Result<Report> {
     let tags = parts.iter().map(|part| part.tag.clone()).filter(|tag| !tag.is_empty()).collect();
     let layout = Layout { taken: HashSet::new(), suffix: ".result".into(), tags };
-    let (drafts, report) = (Drafts::default(), Report { unfinished: 0, on_request: 0, ..report });
-    let mut writer = Writer { client, args, folder, layout, drafts, report };
+    let (drafts, report) = (Drafts::default(), Report::default());
+    let mut writer = Writer { client, args, folder, layout, drafts, report, done: Vec::new() };
     let bar = output::spinner(String::new());
     let (mut pages, mut listed, mut dropped) = (Vec::new(), 0, BTreeMap::new());
+    let mut written = Vec::new();
     for rows in list_all(client, args, parts).await? {
         listed += rows.len();
         let mut wanted = Vec::new();
-        for Row { name, state, needs_request, is_replaced } in rows {
+        for Row { name, state, needs_request, is_replaced, is_doubted } in rows {
             let plain = writer.layout.plain(&name);
             if is_replaced {
                 dropped.entry(name).or_insert(true);
@@ -392,15 +405,20 @@ async fn write_many(
                 writer.report.unfinished += u64::from(state != TaskState::Skipped);
             } else if needs_request && args.priority.is_none() && !may_be_stale {
                 writer.report.on_request += 1;
-            } else if !done.contains(&name) {
+            } else if let Some(&is_empty) = done.get(&name).filter(|_| !is_doubted) {
+                writer.report.empty += u64::from(is_empty);
+                written.extend((!is_empty).then_some(name));
+            } else {
                 wanted.push(name);
             }
         }
         pages.push(wanted);
     }
-    for (name, _) in
-        dropped.iter().filter(|(name, is_dropped)| **is_dropped && done.insert((*name).clone()))
-    {
+    for name in written {
+        writer.report.accepted += 1;
+        writer.report.moved += u64::from(writer.layout.path(&name, false).1);
+    }
+    for (name, _) in dropped.iter().filter(|(_, is_dropped)| **is_dropped) {
         writer.expect_no_file(name);
     }
     if listed == 0 {
@@ -409,7 +427,6 @@ async fn write_many(
             None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
         });
     }
-    let tried = if args.follow { pages.concat() } else { Vec::new() };
     // What an earlier command wrote at a path that others now need goes first, the outermost first.
     let is_in_the_way = |name: &mut String| {
         writer.layout.path(name, false).1 && folder.join(writer.layout.plain(name)).exists()
@@ -446,8 +463,7 @@ async fn write_many(
     let report = Report { elsewhere: elsewhere.concat().len() as u64, ..writer.report };
     // Their owner may release the fleet's copies next.
     writer.drafts.sync()?;
-    let absent: HashSet<_> = elsewhere.into_iter().flatten().collect();
-    done.extend(tried.into_iter().filter(|name| !absent.contains(name)));
+    done.extend(writer.done);
     Ok(report)
 }
 
@@ -518,6 +534,7 @@ struct Writer<'a> {
     layout: Layout,
     drafts: Drafts,
     report: Report,
+    done: Vec<(String, bool)>,
 }
 
 impl Writer<'_> {
@@ -531,10 +548,12 @@ impl Writer<'_> {
             let mut any_read = false;
             for (name, (outcome, bytes)) in request.names.into_iter().zip(outcomes) {
                 let written = match outcome {
-                    ReadOutcome::Read(Content { empty: true, .. }) => {
+                    ReadOutcome::Read(Content { empty: true, flagged, .. }) => {
                         any_read = true;
                         self.report.empty += 1;
+                        self.report.flagged += u64::from(flagged);
                         self.expect_no_file(&name);
+                        self.done.extend(self.args.follow.then_some((name, true)));
                         continue;
                     }
                     ReadOutcome::Read(content) => {
@@ -607,6 +626,7 @@ impl Writer<'_> {
             self.drafts.publish()?;
             drafts::remove_copy(&former, &path)?;
         }
+        self.done.extend(self.args.follow.then(|| (name.to_owned(), false)));
         self.report.moved += u64::from(moved);
         self.report.flagged += u64::from(content.flagged);
         match content.provisional {

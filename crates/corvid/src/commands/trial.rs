@@ -89,10 +89,21 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
     }
     corvid_daemon::bundles::try_out(&source, &mut fleet, &block.kind, scratch).or_bad_input()?;
 
-    let mut inputs = Vec::new();
+    let (mut inputs, paths) = (Vec::new(), plan.files(task));
     for position in 0..block.shown_inputs() {
         let name = plan.input(task, position);
         match open(args, &name, block.gather).await.with_context(|| format!("the input {name}"))? {
+            Some((blob, file))
+                if let Some(path) =
+                    paths.get(&position).filter(|_| block.is_optional() && blob.tree)
+                    && !holds(&file, path)? =>
+            {
+                if !block.gather {
+                    output.note(format!("{name} has no {path}, so the result would be empty."));
+                    return Ok(Exit::Done);
+                }
+                output.note(format!("It runs without {name}//{path}."));
+            }
             Some((blob, file)) => inputs.push(Opened { position, blob, file }),
             None => output.note(format!("It runs without {name}.")),
         }
@@ -158,6 +169,12 @@ async fn open(args: &Args, name: &str, gathers: bool) -> anyhow::Result<Option<(
         }
         Err(error) => Err(error),
     }
+}
+
+fn holds(mut archive: &File, path: &str) -> anyhow::Result<bool> {
+    let found = corvid_tree::cut(BufReader::new(archive), Path::new(path), io::sink())?;
+    archive.rewind()?;
+    Ok(found.is_some())
 }
 
 fn describe(mut file: File, tree: bool) -> anyhow::Result<(Blob, File)> {

@@ -284,12 +284,14 @@ fn a_follower_writes_results_as_they_come_and_ends_when_no_more_can() {
             basin.until("r1", "status sol", |_| basin.path(&format!("out/map/{i}")).exists());
         }
         assert!(!follower.is_finished());
+        basin.run("r1", "withdraw sol map/0 --reason smudged").exits(0);
         basin.run("r1", "cancel sol mesh/2").exits(0);
         follower
             .join()
             .unwrap()
             .exits(1)
-            .says("4 accepted results")
+            .says("3 accepted results")
+            .says("1 left out as withdrawn")
             .says("2 left out as unfinished");
     });
     basin.run("r1", "get --plan sol --prefix map/1 -o out --follow").exits(0);

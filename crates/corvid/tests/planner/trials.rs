@@ -44,6 +44,11 @@ fn a_trial_shows_a_module_that_the_bundle_lacks_and_spends_no_name() {
     basin.run("r1", "try p.toml told --inputs samples --timeout 0s").exits(3).says("raw/c");
     basin.write("p.toml", basin.read("p.toml") + "\ngather = true");
     trial().exits(0).says("without raw/c");
+    basin.write(
+        "p.toml",
+        basin.read("p.toml").replace("raw/c", "raw/a//rock") + "\noptional = true",
+    );
+    trial().exits(0).says("without raw/a//rock");
     basin.run("r1", "try p.toml untold").exits(2).says("no task");
 }
 

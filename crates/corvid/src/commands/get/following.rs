@@ -1,6 +1,6 @@
 //! Writing a plan's results as they come.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ pub async fn follow(
     folder: &Path,
 ) -> anyhow::Result<Report> {
     let query = PlanQuery { plan: plan.to_owned(), stale: args.freshness.stale };
-    let (mut report, mut done, mut seen) = (Report::default(), HashSet::new(), None);
+    let (mut report, mut done, mut seen) = (Report::default(), HashMap::new(), None);
     let mut has_ended = async || {
         let (parts, progress) = match args.latest {
             true => {
@@ -32,7 +32,7 @@ pub async fn follow(
             false => (Vec::new(), client.stuck(&query).await?.answer),
         };
         if report.elsewhere > 0 || seen != Some(progress) {
-            report = write_many(client, args, &parts, folder, report.clone(), &mut done).await?;
+            report = write_many(client, args, &parts, folder, &mut done).await?;
             seen = Some(progress);
         }
         anyhow::Ok(report.elsewhere == 0 && (report.unfinished == 0 || !may_give_more(progress)))

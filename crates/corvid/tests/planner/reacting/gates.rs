@@ -47,6 +47,7 @@ fn only_the_twelve_interesting_frames_of_72_are_meshed() {
     assert_eq!(basin.read("out/mosaic").lines().count(), 12);
     assert_eq!(basin.run("l1", "get mesh/1").exits(0).says("is empty").out, "");
     assert_eq!(basin.run("l1", "get mesh/1 -o dull --json").json()["empty"], true);
+    basin.run("l1", "get mesh/1 -o out/mosaic").exits(1).says("is not its result");
     assert!(!basin.path("dull").exists() && !basin.path("out/mesh/1").exists());
     basin
         .run("l1", "why mesh/1")
