@@ -35,3 +35,6 @@ and would have done so at each start, before its driver had read them.
 ## Mistakes on the way
 
 The earlier versions' tables were first signed as TOML. The signed lines leave out blank ones, which would have changed a script of several lines.
+
+At first a node checked an unpacked bundle only when it started. A model that tested it edited a file under the running node, and the results were
+accepted as that version's. Now the times of all its files are compared before and after each run. What that costs a large bundle was not measured.

@@ -76,6 +76,8 @@ impl Depot {
             *word = word.replace(BUNDLE, &folder.to_string_lossy());
         }
         kind.readable.push(folder);
+        // Without the sandbox, Python would write into the bundle, and so spoil every run.
+        kind.environment.entry("PYTHONDONTWRITEBYTECODE".into()).or_insert("1".into());
     }
 
     /// One that is cut short may be being copied, so a damaged one stays until it is written anew.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use corvid_core::fleet::Kind;
+use corvid_core::ledger::runs::digest_of;
 use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
@@ -69,6 +70,22 @@ pub fn identity(path: &Path) -> Option<Identity> {
     Some(Identity { inode: (file.dev(), file.ino()), size: file.len(), changed })
 }
 
+/// The file's, but in place of its size a digest of the state of everything in its folder.
+fn identity_of_all_beside(file: &Path) -> Option<Identity> {
+    let (own, mut digest) = (identity(file)?, 0_u64);
+    let mut folders = vec![file.parent()?.to_owned()];
+    while let Some(folder) = folders.pop() {
+        for entry in folder.read_dir().ok()? {
+            let entry = entry.ok()?;
+            let it = entry.metadata().ok()?;
+            digest =
+                digest.wrapping_add(digest_of(&(it.ino(), it.len(), it.ctime(), it.ctime_nsec())));
+            folders.extend(it.is_dir().then(|| entry.path()));
+        }
+    }
+    Some(Identity { size: digest, ..own })
+}
+
 /// That of each file of a kind's program.
 pub type Identities = Vec<Option<Identity>>;
 
@@ -117,7 +134,9 @@ impl Guard {
     }
 
     pub fn identities(&self, name: &str) -> Identities {
-        self.files(name).iter().map(|path| identity(path)).collect()
+        let mark = self.charter.terms.bundles.get(name).map(|it| self.charter.depot.mark(it));
+        let bundle = mark.map(|mark| identity_of_all_beside(&mark));
+        self.files(name).iter().map(|path| identity(path)).chain(bundle).collect()
     }
 
     /// Why this node cannot run the kind while its files have these identities, if it cannot.

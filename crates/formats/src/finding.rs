@@ -37,16 +37,25 @@ pub fn is_open(gate: &Gate, json: &[u8]) -> Result<bool, String> {
             let number = find_number(json, &gate.field)?;
             Ok(above.is_none_or(|it| number > it.get()) && below.is_none_or(|it| number < it.get()))
         }
-        Test::Is(text) => match find(json, &gate.field)? {
-            Value::String(own) => Ok(own == *text),
-            Value::Bool(own) => Ok(text.parse() == Ok(own)),
-            Value::Number(own) => Ok(match own.as_i128().zip(text.parse().ok()) {
-                Some((own, whole)) => i128::eq(&own, &whole),
-                None => text.parse().ok() == own.as_f64(),
-            }),
-            Value::Null => Ok(false),
-            other => Err(wrong_type(&other, &gate.field, "a single value")),
-        },
+        Test::Is(text) => {
+            let truth = text.parse::<bool>().ok();
+            let number = text.parse::<f64>().ok().filter(|it| it.is_finite());
+            // A value of another type would close every gate, and nobody would notice.
+            match find(json, &gate.field)? {
+                Value::Null => Ok(false),
+                Value::Bool(own) if truth.is_some() => Ok(truth == Some(own)),
+                Value::String(own) if truth.is_none() || own.parse::<bool>().is_ok() => {
+                    Ok(own == *text)
+                }
+                Value::Number(own) if number.is_some() => {
+                    Ok(match own.as_i128().zip(text.parse().ok()) {
+                        Some((own, whole)) => i128::eq(&own, &whole),
+                        None => number == own.as_f64(),
+                    })
+                }
+                other => Err(wrong_type(&other, &gate.field, &format!("of the type of {text}"))),
+            }
+        }
     }
 }
 

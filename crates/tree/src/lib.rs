@@ -101,7 +101,6 @@ fn header(kind: EntryType, mode: u32, size: u64) -> Header {
 
 /// Copies the file at `name` in the archive to `sink`, and tells whether there is one.
 pub fn extract(archive: impl Read, name: &Path, sink: &mut impl Write) -> Result<bool, Error> {
-    let plain = |path: &Path| PathBuf::from_iter(path.iter().filter(|part| *part != "."));
     for entry in Archive::new(archive).entries().map_err(Error::Damaged)? {
         let mut entry = entry.map_err(Error::Damaged)?;
         let is_file = entry.header().entry_type() == EntryType::Regular;
@@ -113,6 +112,22 @@ pub fn extract(archive: impl Read, name: &Path, sink: &mut impl Write) -> Result
         }
     }
     Ok(false)
+}
+
+/// Whether the archive has a file or a folder at `name`.
+pub fn has(archive: impl Read, name: &Path) -> Result<bool, Error> {
+    for entry in Archive::new(archive).entries().map_err(Error::Damaged)? {
+        if plain(&entry.map_err(Error::Damaged)?.path().map_err(Error::Damaged)?)
+            .starts_with(plain(name))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn plain(path: &Path) -> PathBuf {
+    path.iter().filter(|part| *part != ".").collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

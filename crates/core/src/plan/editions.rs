@@ -192,9 +192,11 @@ impl Plan {
             }
             let read = own(&source.name(full)).into_iter().flat_map(|task| self.inputs(task));
             let read = BTreeSet::from_iter(read);
-            for input in source.inputs(full) {
+            for (position, input) in (0..).zip(source.inputs(full)) {
                 if read.contains(&input) {
-                    coverage.has.insert(input);
+                    coverage
+                        .has
+                        .extend((position < source.block(full).shown_inputs()).then_some(input));
                 } else if let Some(maker) = source.producer(&input)
                     && (source.block(maker).editions().is_some() || own(&input).is_some())
                 {

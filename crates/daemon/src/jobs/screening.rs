@@ -8,7 +8,7 @@ use corvid_core::io::screen::{Finding, Missing, Question, Screen};
 use corvid_core::pack::Extent;
 use corvid_core::plan::{INTO_FOLDER, MAX_FINDING_BYTES};
 use corvid_formats::finding::{is_open, priority};
-use corvid_store::Store;
+use corvid_store::{Reader, Store};
 
 use super::JobError;
 
@@ -77,7 +77,9 @@ fn consult<T>(
 ) -> Result<Result<T, String>, JobError> {
     let mut json = Head::default();
     let is_there = match (file, extent.blob.tree) {
-        (Some(file), true) => extract(store, *extent, file, &mut json)?,
+        (Some(file), true) => {
+            search(store, *extent, |it| corvid_tree::extract(it, Path::new(file), &mut json))?
+        }
         (None, false) => {
             io::copy(&mut store.read(*extent)?.take(MAX_FINDING_BYTES + 1), &mut json)?;
             true
@@ -100,17 +102,16 @@ fn consult<T>(
 
 /// Whether the dataset is a folder without that file.
 fn lacks(store: &Store, extent: Extent, file: &str) -> Result<bool, JobError> {
-    Ok(extent.blob.tree && !extract(store, extent, file, &mut io::sink())?)
+    Ok(extent.blob.tree && !search(store, extent, |it| corvid_tree::has(it, Path::new(file)))?)
 }
 
-fn extract(
+fn search(
     store: &Store,
     folder: Extent,
-    file: &str,
-    sink: &mut impl io::Write,
+    find: impl FnOnce(&mut Reader) -> Result<bool, corvid_tree::Error>,
 ) -> Result<bool, JobError> {
     let mut archive = store.read(folder)?;
-    let found = corvid_tree::extract(&mut archive, Path::new(file), sink);
+    let found = find(&mut archive);
     // Only a read to the end checks the hash.
     io::copy(&mut archive, &mut io::sink())?;
     Ok(found.map_err(io::Error::other)?)

@@ -189,6 +189,11 @@ impl StorageMut<'_> {
     fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<Admission, Refusal> {
         check_name(name)?;
         check_priority(priority)?;
+        if blob.is_empty_result() {
+            return Err(Refusal::Invalid(format!(
+                "{name} has the bytes that mark an empty result, so no task would read it"
+            )));
+        }
         let key = NameKey::of(name);
         let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
         let unsaved = || raw().map(|(pack, _)| pack).filter(|&it| self.is_unsaved(it));

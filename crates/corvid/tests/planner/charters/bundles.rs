@@ -121,3 +121,14 @@ fn a_rollout_fails_no_repeat_of_a_standing_plan_though_a_rover_is_cut_off() {
     fleet.until_unpacked("r3", "two");
     assert_eq!(fleet.told_on("r3", "back"), "two");
 }
+
+#[test]
+fn a_file_that_is_edited_under_the_running_node_gives_no_result() {
+    let fleet = Deployed::of(3, 3);
+    fleet.sign_bundle(1, "one");
+    let file = fleet.until_unpacked("r3", "one");
+    assert_eq!(fleet.told_on("r3", "first"), "one");
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, "fix").unwrap();
+    assert_eq!(fleet.told_on("r3", "second"), "one");
+}

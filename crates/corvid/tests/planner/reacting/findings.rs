@@ -65,3 +65,13 @@ fn a_rover_that_is_cut_off_takes_each_priority_from_its_finding_unless_a_planner
     let priority = |k: usize| tasks["answer"][k]["priority"].as_u64();
     assert_eq!([0, 1, 2].map(priority), [6, 8, 1].map(Some), "{tasks}");
 }
+
+#[test]
+fn neither_a_subfolder_nor_raw_data_passes_for_empty() {
+    let basin = Basin::with(&fleet(1, 2));
+    let reader = block("rock", "cp $2 $1", "optional = true\ninputs = ['rocks//0']");
+    basin.hand_out("p", &(block("rocks", "mkdir -p $1/0; echo > $1/0/a", "") + &reader));
+    basin.run("l1", "wait p --timeout 60s").exits(1);
+    basin.write("marker", corvid_core::pack::EMPTY_RESULT);
+    basin.run("l1", "put raw/marker marker").exits(2).says("mark an empty result");
+}
