@@ -9,7 +9,7 @@ use corvid_core::fleet::Fleet;
 use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::charter::{Charter, Installed, Terms};
 use corvid_daemon::settings::Timestamp;
-use corvid_formats::Source;
+use corvid_formats::{BUNDLE, Source};
 
 use crate::{Error, refusal};
 
@@ -40,8 +40,9 @@ pub fn gather(fleet: &Source, warnings: &mut Vec<String>) -> Result<Vec<Program>
     let mut programs = Vec::new();
     for (kind, table) in file.get("kind").and_then(toml::Value::as_table).into_iter().flatten() {
         let program = table.get("command").and_then(|command| command.get(0)?.as_str());
-        let Some(program) = program.filter(|word| word.contains('/') && !word.starts_with('/'))
-        else {
+        let Some(program) = program.filter(|word| {
+            word.contains('/') && !word.starts_with('/') && !word.starts_with(BUNDLE)
+        }) else {
             continue;
         };
         let mut warn = |cause: &str| warnings.push(format!("kind {kind}: {program} {cause}"));
@@ -97,6 +98,7 @@ pub fn unvouched(fleet: &Fleet, terms: &Terms, old: &Fleet) -> Vec<String> {
     for (name, kind) in fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some()) {
         if old.kinds.get(name).is_some_and(|was| was.version != kind.version)
             && !terms.programs.contains_key(name)
+            && !terms.bundles.contains_key(name)
             && !terms.installed.contains_key(name)
         {
             warnings.push(format!(

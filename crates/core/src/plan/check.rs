@@ -154,7 +154,8 @@ impl Plan {
             let cause = format!("unknown kind {:?}; the fleet has: {known}", def.kind);
             return Err(PlanError::of_key("kind", cause));
         };
-        if !same_version(&kind.version, &def.kind_version) {
+        let is_kept = || fleet.kinds.contains_key(&format!("{}@{}", def.kind, def.kind_version));
+        if !same_version(&kind.version, &def.kind_version) && !is_kept() {
             let cause = format!(
                 "the plan wants version {:?} of {:?}, but this fleet file has {:?}",
                 def.kind_version, def.kind, kind.version

@@ -152,8 +152,7 @@ impl Plan {
         occasion: Occasion,
         fleet: &Fleet,
     ) -> Result<Self, PlanError> {
-        let versions = Vec::from_iter(fleet.kinds.iter().map(|(name, kind)| (name, &kind.version)));
-        let tag = tag(&(occasion, made, versions));
+        let tag = tag(&(occasion, made));
         let renamed = |name: &String| match self.producer(name) {
             Some(maker) if made.contains_key(&maker) => format!("{name}{tag}"),
             _ => name.clone(),
@@ -165,6 +164,7 @@ impl Plan {
             block.keys.retain(|key| !matches!(key, BlockKey::Editions(_)));
             // The inputs are on the node that makes the edition, wherever the planner expected them.
             block.near = None;
+            block.kind_version.clone_from(&self.block(task).kind_version);
             let left = block.deadline.saturating_sub(occasion.age);
             let latest = block.runtime + LONGEST_WAIT;
             block.deadline = if left > block.runtime { left.min(latest) } else { latest };

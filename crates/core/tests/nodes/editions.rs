@@ -146,3 +146,20 @@ fn a_planner_gets_one_at_once_without_withdrawn_inputs_and_with_the_right_files(
     assert_eq!(edition.files(0), [(0, "b".into()), (1, "c".into())].into());
     assert!(matches!(ask(&mut bench, 4), Ok(Reply::Submitted { known_before: true, .. })));
 }
+
+#[test]
+fn an_edition_runs_the_version_that_its_gather_names() {
+    let mut bench = given(&morning_map());
+    run_to(&mut bench, HOUR / 2);
+    let kinds = &mut std::sync::Arc::make_mut(&mut bench.fleet).kinds;
+    kinds.insert("step@".into(), kinds["step"].clone());
+    kinds.get_mut("step").unwrap().version = "2".into();
+    bench.restart(0, bench.hosts[0].disk.clone());
+    bench.link_among(0..NODES - 1);
+    run_to(&mut bench, HOUR + 20 * MINUTE);
+    let task = editions(&bench, 0, "map/1")[0].task;
+    assert_eq!(
+        bench.hosts[0].node.inspect(0).plan(task.plan).unwrap().block(task.index).kind_version,
+        ""
+    );
+}
