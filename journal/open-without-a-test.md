@@ -21,3 +21,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | `init` takes a changed `command` or `environment` under a version that was [signed before](bundles.md), and open tasks then give other bytes | Seen |
 | `--latest` misses a [replaced input](revisions.md#what-a-tester-found) that is more than 8 plans upstream | Read |
 | A `NaN` in any field of a [finding](gates.md), as Python writes it, fails the task as not JSON | Seen |
+| `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |
+| Each run looks at every file of its [bundle](bundles.md). With 15,000 files, 100 tiny tasks took 4 to 6 s in a debug build, and 0.6 s without that | Seen |
+| A task begins afresh if its [bundle](bundles.md) gets a new version after its last checkpoint, whose key has the kind as `NAME` and then `NAME@VERSION` | Seen |
