@@ -51,3 +51,41 @@ each test failed with its change off.
 - `dense` spends its time on merging, encoding and sharing work, none of which changed. Two million tasks were not run.
 
 A plain limit on the packs of a sweep was not built: a relay's pass would no longer take the highest priority first.
+
+## The jam's cause
+
+A sample of one weighing in 1,009 showed it. Of 25 million weighings in three sols, nearly half were between two rovers, for results that two landers already kept.
+The way to Earth is so long that every deadline seemed close, so every rover got a spare copy, and then weighed it at each contact. The cost was the policy's, and not the courier's.
+
+| `jam`, three sols | On time | Payload, GB | Metadata, MB | Processor, s |
+| --- | --: | --: | --: | --: |
+| Before | 58,985 | 2,856 | 814 | 211 |
+| Such a result never counts as stuck | 59,018 | 2,663 | 710 | 188 |
+| **It goes to a rover only if some future has it arrive sooner** | 59,365 | 1,912 | 299 | 151 |
+
+The last build had a few other changes too. With only this rule switched, `earth` seeds 7 to 9 had 16 to 31% less metadata, 8 to 22% less processor time, and as much on time.
+Two sols of seed 7 had 0.5 points fewer on time in the last build than in the first. That was not traced.
+
+## Two million tasks
+
+100 plans of chains 20 deep now get through their half sol in 667 s of processor time, with 1,692,038 accepted and a clean audit. That is 0.33 ms a task, where `reference` takes 0.44 on the same busy host.
+Three searches there grew with the backlog, at 4 to 6% each: all earmarked tasks at each receipt, all items for each new plan, and all short tasks for each want.
+The first now waits for a receipt of an input, and the others cost less for each entry. They were not timed apart.
+
+## Why the reference is not halved
+
+Its profile by whole call trees has no part that could give that:
+
+| Part | Share |
+| --- | --: |
+| Weighing and consigning packs | 13% |
+| The simulator's own disks, probes and audit | about 13% |
+| Merging and pushing state, and reacting to it | 11% |
+| Storing, tidying and stowing packs | 9% |
+| Encoding messages, to count their bytes | 7% |
+| Claims | 6% |
+| Sharing work | 5% |
+| Starting and ending jobs | 6% |
+
+Removing the largest four altogether would not be enough. It would take fewer contacts' worth of decisions, which is a trade against tasks on time.
+`dense`, with six times the contacts, costs 3.3 times as much a task, and its profile is as flat.

@@ -57,14 +57,47 @@ By itself that took the small storm from 19,965 to 20,282 on time, of a roofline
 With 60 rovers, 1,417 of those spectral tasks are on time, and 62,306 in all. But 466 fewer of the next sol's meshes are, and 3,500 fewer tasks are accepted by the end.
 Other changes to sharing and hauling lie between those two runs, and neither loss was traced.
 
-So about a tenth of the gap is closed. Of the rest, some 650 results were at home with no witness in reach, and the roofline takes votes as free.
-About 4,200 tasks heard of their plan with at most five hours left, half of them on two rovers. How much of that is avoidable is not known.
+With the rule for claims, 301 has 62,280 on time, and repeats 1.6% of its work where it repeated 15.5%.
+
+### How much of the gap can be had
+
+The roofline of 70,633 had steps of three hours, within which data crosses any number of contacts. That is most of the five hours that some plans have here.
+Each sol's plan alone, in steps of 30 minutes, gives 68,463 in all, with the last sol at its ceiling. So the storm is at 91.0%, and not 88.2%. The other 6,183 tasks are these:
+
+| Tasks | What they are | What it would take |
+| --: | --- | --- |
+| about 2,000 | Open when the storm begins | Knowing of it. Nearly all slots in reach ran work that was on time until then, and the roofline lets each plan have them all |
+| about 2,300 | The first sol after it | 1,259 waited for a team to hear of their plan, and 871 for links that were full, with three sols of raw data to move |
+| about 1,000 | Due five hours after it | Spreading two rovers' work over the basin in one or two contacts |
+| about 900 | The first sol, nearly all in a team that hears of its plan with three hours left | The same |
+
+Only the last two rows need neither foresight nor the links of raw data. They are the case of `tactical`, and I found no rule for them.
+**So the gap is not halved:** the small storm has closed about a tenth of it.
 
 ## Nights off
 
-Seed 301 has 65,174 on time, of a roofline of 70,252. Nothing was changed for it, and with 20 rovers 9201 went from 22,144 to 22,149.
+Seed 301 has 65,174 on time, of a roofline of 70,252. Steps of one hour give 69,955.
 
 - Slots are the limit: about 2,070 hours a sol, for 2,370 of work.
 - About 700 slot hours go to runs that begin in time and end up late.
 - A team that is cut off runs out of work, and hears of the next plan up to a sol late. A rich rover's queue then spreads to few other teams.
 - 386 tasks are late for votes. Those that were looked at ran on a lander at night, and were accepted at dawn.
+
+The gap is about 700 slot hours. About 340 were spent on runs whose results a cut then kept from home, and 65 at night for want of votes. Most of the rest is idle time in cuts.
+A true forecast gains only 614 tasks, since at dawn there is little ready work to stock a team with. Counting all priorities alike, as the roofline does, *lost* 1,800.
+
+The market knew that a node's own slots sleep, but not that its neighbours' do. Runs that should be alike differ by about 200.
+
+| Option, on 301 | On time |
+| --- | --: |
+| Before | 65,352 |
+| Neighbours lend no time while they sleep | 65,558 |
+| A peer is busy by the share of its waking time that is taken | 65,522 |
+| **Both** | 65,528 |
+| Both, and shifts that reach past the night | 65,203 |
+| Less fear of unforeseen cuts | 65,311 |
+
+Both gained 548 on 302, and 225, 270 and 166 on the untuned 9301 to 9303. A fleet that states no sleep or budget is not affected.
+**That is about a twentieth of the gap, or a third of what a true forecast gains.** The regime is an overload, and `overload` has a gap of the same size.
+
+Its test first asked that no work at all be taken for sleepers. That was never so: work that will be late anyway still goes to them, 50 tasks against 192.
