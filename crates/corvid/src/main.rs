@@ -7,7 +7,6 @@ mod print;
 mod allocator;
 mod commands;
 mod exit;
-#[cfg(feature = "tools")]
 mod interrupt;
 mod planner;
 
