@@ -18,7 +18,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A task that is throttled in every start of its node [never ends there](pausing-a-run.md#what-is-left), unless it is `suspendable` or keeps checkpoints | Read |
 | A peer's `why` said that a task was running, some seconds after its holder's slot-hours had stopped it | Seen once |
 | A run stays sure after [a pause that the warden cannot see](pausing-a-run.md#what-is-left), as of one untraced step. That may cut a blocked write short | Read |
-| `init` takes a changed `command` or `environment` under a version that was [signed before](bundles.md), and open tasks then give other bytes | Seen |
+| For a kind with no bundle, `init` takes a changed `command` or `environment` under a version that was [signed before](bundles.md), and open tasks then give other bytes | Seen |
 | `--latest` misses a [replaced input](revisions.md#what-a-tester-found) that is more than 8 plans upstream | Read |
 | A `NaN` in any field of a [finding](gates.md), as Python writes it, fails the task as not JSON | Seen |
 | `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |

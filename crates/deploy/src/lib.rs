@@ -304,7 +304,7 @@ impl<'a> Deployment<'a> {
             // Releases before 0.4.0 recorded none.
             self.record.note_programs(&old.fleet, &old.terms.programs);
         }
-        let hashes = terms.programs.into_iter().chain(self.bundles.contents()).collect();
+        let hashes = terms.programs.into_iter().chain(self.bundles.contents(&self.fleet)).collect();
         let changed = self.record.note_programs(&self.fleet, &hashes);
         if let Some(name) = changed.iter().find(|name| !self.request.same_output.contains(name)) {
             // A plan's results would come from two programs, and nothing would flag that.

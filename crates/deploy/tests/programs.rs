@@ -274,3 +274,20 @@ fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
         assert!(node.runs_after_a_start());
     }
 }
+
+#[test]
+fn a_bundled_version_keeps_its_command_and_environment() {
+    let node = Node(TempDir::new().unwrap());
+    fs::create_dir(node.path("app")).unwrap();
+    node.write("app/old", "1");
+    node.write("app/new", "2");
+    node.sign_kind("k={version='1',bundle=['./app'],command=['sh','{bundle}/app/old'],environment={GAIN='low'}}", &[]);
+    let signed = fs::read_to_string(node.path("fleet.toml")).unwrap();
+    for (from, to) in [("app/old", "app/new"), ("low", "high")] {
+        node.write("fleet.toml", &signed.replace(from, to));
+        let outcome = init(&node.path("fleet.toml"), &node.path("out"), &Request::default());
+        assert!(outcome.is_err_and(|it| it.to_string().contains("raise the version")), "{to}");
+    }
+    node.write("fleet.toml", &signed);
+    init(&node.path("fleet.toml"), &node.path("out"), &Request::default()).unwrap();
+}
