@@ -24,3 +24,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |
 | Each run looks at every file of its [bundle](bundles.md). With 15,000 files, 100 tiny tasks took 4 to 6 s in a debug build, and 0.6 s without that | Seen |
 | A task begins afresh if its [bundle](bundles.md) gets a new version after its last checkpoint, whose key has the kind as `NAME` and then `NAME@VERSION` | Seen |
+| The audit says that a release took pinned last copies from keepers that had room. The pin was in the post, and both landers had just reported under 1 MB of room for guests, and were taking packs from four rovers. The audit counts only one arriving pack, so this is probably [a full keeper's deletion](sweeps.md). The bytes were not added up | Seed 3002000112 |
+| In that seed a full lander takes the same copy token again and again, for hours | The same |
+| In a fleet with letters, a panel has no sound term after the calm. It was not traced | Seed 3001100003 |
+| A rover that is cut off just after it gets its tokens can lack their shared input. The demo fetches its library first for that reason | Seen |

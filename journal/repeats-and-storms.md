@@ -58,6 +58,7 @@ With 60 rovers, 1,417 of those spectral tasks are on time, and 62,306 in all. Bu
 Other changes to sharing and hauling lie between those two runs, and neither loss was traced.
 
 With the rule for claims, 301 has 62,280 on time, and repeats 1.6% of its work where it repeated 15.5%.
+The untuned 9301 to 9303, with 60 rovers, repeat 1.5, 3.5 and 1.6%. Their mean of 2.2% just misses the aim of 2%.
 
 ### How much of the gap can be had
 
