@@ -36,6 +36,17 @@ fn tasks_behind_a_failed_one_are_not_expected() {
     status.says("0 of 6 tasks on time").says("5 tasks: missing inputs");
 }
 
+#[test]
+fn nor_are_those_behind_one_whose_failure_awaits_votes() {
+    let basin = Basin::of(3);
+    ["r2", "r3"].into_iter().for_each(|node| basin.fleet.node(node).kill());
+    let after = "each = { i = '1..5' }\ninputs = ['lens']\nnodes = ['r1']";
+    let blocks = [("lens", "broken", "nodes = ['r1']"), ("map/{i}", "copy", after)];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    let status = basin.until("r1", "status sol --stale", |ran| ran.mentions("1 task: failed"));
+    status.says("0 of 6 tasks on time").says("5 tasks: missing inputs");
+}
+
 fn on_time(outlook: &Value) -> u64 {
     outlook["total"]["on_time"].as_u64().unwrap()
 }

@@ -146,7 +146,7 @@ impl PlanPreview {
 }
 
 fn with_stuck(state: PlanState) -> (PlanState, Vec<Range<u32>>) {
-    let stuck = ranges_of(state.stuck_tasks());
+    let stuck = ranges_of(state.hopeless_tasks());
     (state, stuck)
 }
 

@@ -38,7 +38,7 @@ pub(super) struct Subject<'a> {
     pub known: &'a Known,
     pub runs: Vec<(Range<u32>, &'a TaskCell)>,
     pub loans: &'a Loans,
-    /// Sorted ranges of [`stuck_tasks`](PlanState::stuck_tasks).
+    /// Sorted ranges of [`hopeless_tasks`](PlanState::hopeless_tasks).
     pub stuck: &'a [Range<u32>],
 }
 
@@ -88,7 +88,7 @@ impl LeadSizes {
 
 impl<'a> Inspector<'a> {
     /// `None` if this node does not follow the plan's tasks. `stuck` are the sorted ranges of that
-    /// state's [`stuck_tasks`](PlanState::stuck_tasks), which take too long to find here.
+    /// state's [`hopeless_tasks`](PlanState::hopeless_tasks), which take too long to find here.
     pub fn inquire(&self, state: &PlanState, stuck: &[Range<u32>]) -> Option<Inquiry> {
         let own = Subject { runs: state.cells(), stuck, ..self.subject(state.id)? };
         self.inquire_about(Some(&own), &self.rivals(Some(state.id)))
@@ -97,7 +97,7 @@ impl<'a> Inspector<'a> {
     /// All of that in one step, for a driver that has no other thread.
     pub fn outlook(&self, id: PlanId) -> Option<Outlook> {
         let state = self.with_suppliers(self.plan_state(id)?);
-        self.inquire(&state, &ranges_of(state.stuck_tasks())).map(Inquiry::answer)
+        self.inquire(&state, &ranges_of(state.hopeless_tasks())).map(Inquiry::answer)
     }
 
     pub(super) fn subject(&self, id: PlanId) -> Option<Subject<'a>> {

@@ -20,13 +20,22 @@ impl PlanState {
     /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one or on lost data,
     /// and the saved results that have lost their witnesses, with what other plans built on them. Sorted.
     pub fn stuck_tasks(&self) -> Vec<u32> {
+        self.tasks_behind(Stage::is_stopped)
+    }
+
+    /// Those, and the tasks behind a failure that still awaits its votes.
+    pub fn hopeless_tasks(&self) -> Vec<u32> {
+        self.tasks_behind(Stage::is_ailing)
+    }
+
+    fn tasks_behind(&self, has_stopped: fn(Stage) -> bool) -> Vec<u32> {
         let states = Vec::from_iter([self].into_iter().chain(&self.suppliers));
         let Some(plans): Option<Vec<&Plan>> =
             states.iter().map(|state| state.definition.as_deref()).collect()
         else {
             return Vec::new();
         };
-        let mut fates = Vec::from_iter(states.iter().map(|state| state.fates()));
+        let mut fates = Vec::from_iter(states.iter().map(|state| state.fates(has_stopped)));
         let mut ended = Vec::new();
         for (at, fates) in fates.iter().enumerate() {
             let stopped = (0..)
@@ -92,13 +101,13 @@ impl PlanState {
             .collect()
     }
 
-    fn fates(&self) -> Vec<Fate> {
+    fn fates(&self, has_stopped: fn(Stage) -> bool) -> Vec<Fate> {
         let mut fates = Vec::new();
         for (tasks, stage) in self.stages(self.all()) {
             let fate = match stage {
                 Stage::Saved if self.has_lost_witnesses => Fate::Unwitnessed,
                 _ if stage.is_on_its_way() => Fate::Hopeful,
-                _ if stage.is_stopped() => Fate::Stopped,
+                _ if has_stopped(stage) => Fate::Stopped,
                 _ => Fate::Other,
             };
             fates.resize(tasks.end as usize, fate);
