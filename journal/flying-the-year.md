@@ -29,26 +29,34 @@ Spread evenly over the ten months after the loss, that is about 510 tasks of a m
 ## 669 sols of 15 nodes
 
 `gen --regime year`, played by the `growth` example on one core of an overloaded host. Rovers are lost in about sols 100 and 301, and the home in 367.
-The heap is that of a node an hour after a start on the simulated disk, without the forecast. The run was still going when this was written, so it has no audit yet.
+The heap is that of a node an hour after a start on the simulated disk, without the forecast. It took about 75 minutes, and its audit is clean.
+Of 114,990 raw items it refused 6,912, or 6.0%, where the flow bound requires 4.0%. The worst month has 69.4% of its ceiling.
 
-| To sol | CPU s a sol | Heap of a rover, lander, archive, MB | Shards and folds on a rover | Metadata, MB a sol |
-| --: | --: | --- | --: | --: |
-| 30 | 3.0 | 1.9, 1.4, 1.3 | 395 | 6.7 |
-| 60 | 2.6 | 1.6, 1.1, 1.1 | 434 | 7.4 |
-| 90 | 3.2 | 2.1, 1.7, 1.6 | 574 | 7.1 |
-| 120 | 2.9 | 2.3, 1.7, 1.9 | 451 | 6.6 |
-| 150 | 2.5 | 2.3, 2.0, 2.6 | 441 | 6.3 |
-| 180 | 2.6 | 2.4, 2.0, 3.0 | 507 | 6.4 |
-| 210 | 2.6 | 2.5, 2.2, 3.9 | 657 | 6.3 |
-| 240 | 3.0 | 2.5, 2.4, 4.9 | 395 | 5.2 |
-| 270 | 5.0 | 2.6, 2.4, 4.3 | 576 | 6.8 |
-| 300 | 3.3 | 2.7, 2.6, 4.9 | 575 | 6.6 |
-| 330 | 2.8 | 3.0, 3.0, 5.6 | 570 | 5.7 |
-| 360 | 3.8 | 3.1, 3.0, 5.9 | 576 | 5.6 |
-| 390 | 4.9 | 3.4, 3.5, 6.5 | 680 | 5.1 |
-| 420 | 6.2 | 3.9, 4.1, 7.4 | 907 | 5.6 |
-| 450 | 7.6 | 4.1, 4.5, 8.0 | 1,241 | 6.8 |
-| 480 | 7.8 | 5.0, 5.2, 8.9 | 1,675 | 7.1 |
+| To sol | CPU s a sol | Heap of a rover, lander, archive, MB | Shards and folds on a rover | Metadata, MB a sol | On time, of the ceiling | Mean and worst rejoin, kB |
+| --: | --: | --- | --: | --: | --: | --- |
+| 30 | 3.0 | 1.9, 1.4, 1.3 | 395 | 6.7 | 99.7% | 6.0, 26.1 |
+| 60 | 2.6 | 1.6, 1.1, 1.1 | 434 | 7.4 | 99.8% | 6.1, 27.1 |
+| 90 | 3.2 | 2.1, 1.7, 1.6 | 574 | 7.1 | 99.4% | 6.3, 30.1 |
+| 120 | 2.9 | 2.3, 1.7, 1.9 | 451 | 6.6 | 99.6% | 6.3, 39.0 |
+| 150 | 2.5 | 2.3, 2.0, 2.6 | 441 | 6.3 | 99.0% | 6.4, 34.2 |
+| 180 | 2.6 | 2.4, 2.0, 3.0 | 507 | 6.4 | 99.7% | 6.5, 36.3 |
+| 210 | 2.6 | 2.5, 2.2, 3.9 | 657 | 6.3 | 99.4% | 6.6, 42.1 |
+| 240 | 3.0 | 2.5, 2.4, 4.9 | 395 | 5.2 | 98.3% | 6.4, 44.3 |
+| 270 | 5.0 | 2.6, 2.4, 4.3 | 576 | 6.8 | 99.0% | 7.7, 90.5 |
+| 300 | 3.3 | 2.7, 2.6, 4.9 | 575 | 6.6 | 99.7% | 6.4, 58.4 |
+| 330 | 2.8 | 3.0, 3.0, 5.6 | 570 | 5.7 | 99.8% | 6.6, 58.2 |
+| 360 | 3.8 | 3.1, 3.0, 5.9 | 576 | 5.6 | 99.3% | 6.7, 57.2 |
+| 390 | 4.9 | 3.4, 3.5, 6.5 | 680 | 5.1 | 95.5% | 7.1, 66.4 |
+| 420 | 6.2 | 3.9, 4.1, 7.4 | 907 | 5.6 | 79.0% | 8.6, 84.7 |
+| 450 | 7.6 | 4.1, 4.5, 8.0 | 1,241 | 6.8 | 75.3% | 10.7, 101.8 |
+| 480 | 7.8 | 5.0, 5.2, 8.9 | 1,675 | 7.1 | 76.9% | 11.9, 134.9 |
+| 510 | 8.2 | 5.1, 5.5, 9.5 | 1,659 | 7.1 | 72.4% | 12.2, 146.1 |
+| 540 | 10.0 | 5.2, 6.8, 12.6 | 1,777 | 6.3 | 69.4% | 14.5, 205.2 |
+| 570 | 9.7 | 7.2, 6.9, 11.9 | 3,277 | 8.6 | 71.9% | 14.7, 209.8 |
+| 600 | 10.4 | 7.2, 7.3, 12.8 | 2,404 | 9.4 | 74.5% | 18.0, 200.1 |
+| 630 | 12.6 | 7.5, 7.6, 13.2 | 2,613 | 9.9 | 74.4% | 19.3, 217.5 |
+| 660 | 13.9 | 7.4, 7.3, 13.1 | 2,847 | 11.2 | 76.0% | 20.7, 226.0 |
+| 669 | 19.4 | 7.2, 7.1, 14.6 | 2,940 | 12.3 | 70.5% | 21.5, 257.0 |
 
 **The targets are missed.**
 

@@ -1,7 +1,10 @@
 # What the small cases hid
 
 This goes on from [a backlog flows to room](a-backlog-flows-to-room.md), and uses its cases. With those rules, the full run of seed 41 refused 18,173 items (0.51%), with 93.0% on time and a clean audit.
-Seed 42 never ended. The aim is under 10,626 in each. All figures are simulated, one run each, but for the section on real nodes. **They are from cases that were tuned on. The full runs of these rules had not ended.**
+Seed 42 never ended. The aim is under 10,626 in each. All figures are simulated, one run each, but for the section on real nodes. **They are from cases that were tuned on.**
+
+With the rules of this page, the full run of seed 41 refused 8,109 items (0.23%), with a clean audit. On time fell to 90.9% of the ceiling, and 92.3% of raw data was saved by the end.
+Seed 42 had not ended after two hours.
 
 ## The gap
 
