@@ -16,6 +16,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+import journal_index
+
 ROOT = Path(__file__).resolve().parent.parent
 FENCED = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
 COMMANDS = re.compile(
@@ -121,6 +123,14 @@ class Manual(unittest.TestCase):
                 if not target.exists() or (anchor and anchor not in anchors(target)):
                     broken.append(f"{name}: {link}")
         self.assertFalse(broken, "\n".join(broken))
+
+    def test_the_journals_index_lists_every_page(self) -> None:
+        index = journal_index.INDEX
+        text = index.read_text()
+        self.assertTrue(text == journal_index.index(), "run tools/journal_index.py")
+        pages = set(index.parent.rglob("*.md")) - {index}
+        links = [f"({page.relative_to(index.parent)})" for page in pages]
+        self.assertEqual([link for link in links if link not in text], [])
 
     def test_the_quickstart_and_the_planners_pages_can_be_followed(self) -> None:
         printed = follow("quickstart.md", "planning.md", "tasks.md")

@@ -2,7 +2,7 @@
 //!
 //! A simulation keeps a whole fleet in one heap, and mimalloc with huge pages saves a fifth of its
 //! time. A node would save half as much, and a rover has no megabytes to spare for it. See
-//! journal/protocol-cost.md.
+//! journal/decisions/protocol-cost.md.
 
 #![allow(unsafe_code)]
 

@@ -24,10 +24,10 @@ pub enum Choice {
     Prices,
     /// By the same values, but each slot goes to what is worth the most in it, with no thought for
     /// what could have waited. It is a little cheaper, and loses work that is due soon to work that
-    /// is worth more: see journal/prices.md. Use it only to compare.
+    /// is worth more: see journal/decisions/prices.md. Use it only to compare.
     Greedy,
     /// By fixed rules, as a baseline. It costs less processor time, and has fewer tasks on time when
-    /// slots are short: see journal/prices.md. Use it only to compare.
+    /// slots are short: see journal/decisions/prices.md. Use it only to compare.
     Ladder,
 }
 
@@ -49,7 +49,7 @@ pub enum Haul {
     /// By the on-time results that each byte is expected to add.
     Worth,
     /// By a fixed order of reasons, as a baseline. It sends more copies of results, and has fewer
-    /// tasks on time when links are short: see journal/hauling.md. Use it only to compare.
+    /// tasks on time when links are short: see journal/decisions/hauling.md. Use it only to compare.
     Ladder,
 }
 
@@ -59,7 +59,7 @@ pub enum Keep {
     /// When it has waited long, or room is short.
     Patiently,
     /// At every chance. Raw data then reaches its second lander sooner, for far more bytes on the
-    /// links: see journal/hauling.md. Use it where links cost nothing.
+    /// links: see journal/decisions/hauling.md. Use it where links cost nothing.
     Eagerly,
 }
 
@@ -78,7 +78,7 @@ pub struct Tuning {
     pub claims: Claims,
     /// A task is worth this many times as much as one of the next lower priority, on a slot and on a
     /// link. At 2, high priorities gain 0.7% when slots are short, and all tasks together lose 3%: see
-    /// journal/prices.md.
+    /// journal/decisions/prices.md.
     /// Raise it where one task of a higher priority matters more than ten of a lower.
     pub priority_step: f64,
     pub cache: Cache,
@@ -90,7 +90,7 @@ pub struct Tuning {
     pub volumes: bool,
     /// Whether a higher priority whose deadline is at stake always crosses a link first. Without this,
     /// more tasks in all are on time on thin links, and fewer of the higher priorities: see
-    /// journal/hauling.md. Turn it off where priorities are only preferences.
+    /// journal/decisions/hauling.md. Turn it off where priorities are only preferences.
     pub strict_priority: bool,
     /// Whether to use the forecast, or only what contacts have taught.
     pub forecast: bool,
@@ -103,7 +103,7 @@ pub struct Tuning {
     pub trust: f64,
     /// Results are also copied to peers that are this much further from home, as spares.
     pub detour: Millis,
-    /// Whether endangered work suspends less urgent jobs. See journal/needs-and-preemption.md.
+    /// Whether endangered work suspends less urgent jobs. See journal/decisions/needs-and-preemption.md.
     pub preempt: bool,
     pub raw_pack_bytes: u64,
     /// By default a home needs the votes of two of five deputies. With `deputies=8,notes=1` results
@@ -111,7 +111,7 @@ pub struct Tuning {
     /// one member is destroyed and the home restarts, and for hours if a deputy is merely cut off
     /// then. Use it only where the home never restarts. With `deputies=7,notes=3` one deputy may be
     /// cut off when a lander is lost and the home restarts, but votes take three minutes longer, and
-    /// a cut-off team can be left without a majority. Use it where teams submit no plans. See `journal/acceptance-by-terms.md`.
+    /// a cut-off team can be left without a majority. Use it where teams submit no plans. See `journal/decisions/acceptance-by-terms.md`.
     pub quorum: Quorum,
 }
 

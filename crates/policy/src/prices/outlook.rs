@@ -2,7 +2,7 @@
 //!
 //! What a plan comes to turns on a few events, such as whether a silent team is back in time. So it is
 //! worked out for many futures, which differ in their [`cuts`]. In each, the nodes that are in touch
-//! share their [`slots`] as prices would have them do. journal/outlook.md has the errors.
+//! share their [`slots`] as prices would have them do. journal/decisions/outlook.md has the errors.
 
 mod ceilings;
 mod cuts;

@@ -8,7 +8,7 @@ use crate::policy::{FUTURES, Limit, NextStep, Pending, Prospect, Reckoning, Shar
 /// The range leaves out this many of the futures at either end.
 const EXTREMES: usize = 7;
 /// It is then widened for what the futures do not differ in, by this share of the tasks, times the
-/// fourth root of the share that is at risk. journal/outlook.md has how often it holds.
+/// fourth root of the share that is at risk. journal/decisions/outlook.md has how often it holds.
 const DOUBT: f64 = 0.035;
 /// No more than this many times the expected tasks count for that.
 const MOST_GAIN: f64 = 1.7;

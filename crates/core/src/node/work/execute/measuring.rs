@@ -1,7 +1,7 @@
 //! Comparing this node's finished runs with what was expected of them.
 //!
 //! A correction is sent to the whole fleet and makes every node look over its queue. So a node makes
-//! one only when chance cannot explain what it saw. journal/learned-estimates.md has the figures.
+//! one only when chance cannot explain what it saw. journal/decisions/learned-estimates.md has the figures.
 
 use std::collections::BTreeMap;
 

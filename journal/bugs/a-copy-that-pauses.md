@@ -1,0 +1,21 @@
+# A copy that pauses
+
+**The problem.** A node [vouched by itself](../decisions/programs-are-vouched-for.md) for a kind's first program, once the file had stood still for two seconds. A tester that is a
+model wrote half a script and paused. The half was run and accepted, and the whole was then held back. A copy over a link of 90 seconds does just that.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer | A cut lasts 30 hours. |
+| Wait until nobody has the file open for writing | A copy that is cut off closes it. And a node cannot look into root's processes. Kept as a second guard. |
+| Never vouch unasked | Exact, but no fleet file with an absolute path would work without a command, not even `/bin/sh`. |
+| **Take only what is there when a command first names the path** | Chosen. Starting a node or signing a file is somebody's act, and a file that appears is not. |
+
+The vouch lists the paths that had no file, so that a restart is no second first sight. `corvid installed` refuses a file that is being written.
+
+**Cost.** A program that is installed after its fleet file needs `corvid installed`, or one `init --installed` for all nodes.
+
+**What is left.** If the first start or the signed file comes while a cut copy lies there, or while another user is writing it, the part is vouched for.
+Nothing on the node tells it from a whole file. A script that is cut after a line is itself a script. One operator installs it on purpose, and another's copy
+of the longer one is cut there: both nodes hold the same bytes and hear the same commands. Any rule that runs the first runs the second. Only a signed hash tells them apart, which `init` gives to the programs that it copies.
+
+**Test.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs.
