@@ -132,6 +132,19 @@ class Manual(unittest.TestCase):
         links = [f"({page.relative_to(index.parent)})" for page in pages]
         self.assertEqual([link for link in links if link not in text], [])
 
+    def test_the_readmes_plan_is_valid(self) -> None:
+        (plan,) = re.findall(r"(?s)```toml\n(.*?)```", (ROOT / "README.md").read_text())
+        program = Path(os.environ["CORVID"]).resolve()
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "plan.toml").write_text(plan)
+            subprocess.check_output([program, "gen", "basin"], cwd=folder)
+            printed = subprocess.check_output(
+                [program, "check", "plan.toml", "--fleet", "basin/fleet.toml"],
+                cwd=folder,
+                text=True,
+            )
+        self.assertIn("sol-12 is valid: 60000 tasks", printed)
+
     def test_the_quickstart_and_the_planners_pages_can_be_followed(self) -> None:
         printed = follow("quickstart.md", "planning.md", "tasks.md")
         for expected in [
