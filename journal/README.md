@@ -138,6 +138,7 @@ These are measurements and checks, with their methods.
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
 - [What delay a link can bear](runs/long-delays.md)
+- [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)
 - [Where the payload goes](runs/where-the-payload-goes.md)
 - [Where urgent results for Earth lose their time](runs/urgent-results-for-earth.md)
 
