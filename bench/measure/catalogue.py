@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from .rows import Json
@@ -23,19 +24,45 @@ REGIMES = {
     "overload": "Tasks take twice as long",
     "thin": "Links have a tenth of their rates",
     "dense": "Contacts come six times as often",
+    "rich-chains": "The three busiest rovers have long chains of tasks",
+    "orbiter-only": "Teams meet only a relay, for ten minutes every two hours",
+    "earth": "The plan comes from Earth, by two orbiters that carry 3 GB a sol",
+    "storm": "No link works for three sols of six, unforeseen",
+    "nights-off": "Rovers are off for 40% of each sol",
 }
+# These regimes take several sols to show, so their fleets are smaller and their tasks longer.
+SIZES = {
+    "storm": "--sols 6 --rovers 20 --groups 20 --grain 10",
+    "nights-off": "--sols 4 --rovers 20 --groups 20 --grain 10",
+}
+TINY = "--rovers 10 --groups 20 --grain 1 --sols 1"
 # Its linear program is too large to solve in minutes.
 WITHOUT_ROOFLINE = "dense"
+# The previous release refuses these keys of a fleet file.
+NEW_KEYS = re.compile(r"^(basin|team|awake) = .*\n", re.MULTILINE)
 POLICIES = ["ladder", "central", "local", "flood"]
 POLICY_REGIMES = ["reference", "tactical"]
 LARGE = {
     "1000-nodes": "--rovers 952 --sols 1",
     "30-sols": "--sols 30 --archives 2 --release-after 10",
+    "year": "--regime year",
 }
 REJOIN_RATES = {"lots": "250 kbit/s", "stragglers": "250 kbit/s", "random": "2 Mbit/s"}
 DRILLS = ["dead-rover", "storm"]
-SPEED_PARTS = ["results", "bare", "dask", "items", "dtn7", "rows", "api", "heavy"]
+SPEED_PARTS = [
+    "results",
+    "bare",
+    "dask",
+    "items",
+    "dtn7",
+    "rows",
+    "api",
+    "heavy",
+    "datagrams",
+]
 SWARM_SEEDS = 1000
+# Seeds from here on draw every command, small limits and full landers.
+FIRST_WIDE_SEED = 2_000_000_000
 
 
 class Failed(Exception):
@@ -83,15 +110,14 @@ class Bench:
                 case = f"{regime}/{seed}"
                 found[f"sim/{case}"] = partial(self.bounded, regime, seed)
                 found[f"real/{case}"] = partial(self.real, regime, seed)
-                if self.before:
+                if self.before and regime != "earth":
                     found[f"before/{case}"] = partial(
-                        self.rival, self.before, [], regime, seed
+                        self.earlier, self.before, regime, seed
                     )
                 for policy in POLICIES if regime in POLICY_REGIMES else []:
-                    play = partial(
-                        self.rival, self.corvid, ["--policy", policy], regime, seed
+                    found[f"policy/{case}/{policy}"] = partial(
+                        self.rival, policy, regime, seed
                     )
-                    found[f"policy/{case}/{policy}"] = play
             for name, options in LARGE.items():
                 found[f"large/{name}/{seed}"] = partial(self.large, options, seed)
             found[f"swarm/{seed}"] = partial(self.swarm, seed)
@@ -106,39 +132,53 @@ class Bench:
         return found
 
     def generate(self, options: str, seed: int, work: Path) -> Path:
-        size = "--groups 2" if "--rovers" in options else "--rovers 10 --groups 20"
-        words = f"{options} --seed {seed} {size if self.small else ''}".split()
-        call(self.corvid, "gen", work / "scenario", *words)
+        words = f"{options} --seed {seed} {TINY if self.small else ''}".split()
+        values = dict(zip(words[::2], words[1::2], strict=True))
+        call(self.corvid, "gen", work / "scenario", *chain(*values.items()))
         return work / "scenario" / "scenario.toml"
 
-    def one_sol(self, regime: str, seed: int, work: Path) -> Path:
-        return self.generate(f"--regime {regime} --sols 1", seed, work)
+    def survey(self, regime: str, seed: int, work: Path) -> Path:
+        size = SIZES.get(regime, "--sols 1")
+        return self.generate(f"--regime {regime} {size}", seed, work)
 
     def simulate(self, program: Path, scenario: Path, *options: str) -> Json:
         jobs = ("--jobs", self.threads)
         return report_of(scenario.parent, program, "sim", scenario, *jobs, *options)
 
     def bounded(self, regime: str, seed: int, work: Path) -> Json:
-        scenario = self.one_sol(regime, seed, work)
+        scenario = self.survey(regime, seed, work)
         report = self.simulate(self.corvid, scenario)
         if regime == WITHOUT_ROOFLINE:
             return report | {"bound": report["ceiling"]["on_time"]}
-        submit_at_final_homes(scenario, report)
-        workload = call(self.corvid, "ceiling", scenario, "--workload")["text"]
-        bounds = call(sys.executable, ROOT / "tools/roofline.py", given=workload)[
-            "text"
-        ]
-        return report | {"bound": json.loads(bounds)["on_time_roofline"]}
+        if regime == "earth":
+            report["bound_on_earth"] = self.roofline(
+                scenario, "--delivered-to", "earth"
+            )
+        else:
+            submit_at_final_homes(scenario, report)
+        return report | {"bound": self.roofline(scenario)}
 
-    def rival(
-        self, program: Path, options: list[str], regime: str, seed: int, work: Path
-    ) -> Json:
+    def roofline(self, scenario: Path, *options: str) -> int:
+        workload = call(self.corvid, "ceiling", scenario, "--workload", *options)
+        bounds = call(
+            sys.executable, ROOT / "tools/roofline.py", given=workload["text"]
+        )
+        return int(json.loads(bounds["text"])["on_time_roofline"])
+
+    def rival(self, policy: str, regime: str, seed: int, work: Path) -> Json:
+        return self.simulate(
+            self.corvid, self.survey(regime, seed, work), "--policy", policy
+        )
+
+    def earlier(self, program: Path, regime: str, seed: int, work: Path) -> Json:
+        scenario = self.survey(regime, seed, work)
+        fleet = scenario.with_name("fleet.toml")
+        fleet.write_text(NEW_KEYS.sub("", fleet.read_text()))
         version = call(program, "--version")["text"].split()[-1]
-        scenario = self.one_sol(regime, seed, work)
-        return self.simulate(program, scenario, *options) | {"version": version}
+        return self.simulate(program, scenario) | {"version": version}
 
     def real(self, regime: str, seed: int, work: Path) -> Json:
-        scenario = self.one_sol(regime, seed, work)
+        scenario = self.survey(regime, seed, work)
         options = ("--dir", work / "run", "--time-scale", self.time_scale)
         return report_of(work, self.corvid, "run", scenario, *options)
 
@@ -146,7 +186,8 @@ class Bench:
         return self.simulate(self.corvid, self.generate(options, seed, work))
 
     def swarm(self, seed: int, _: Path) -> Json:
-        first, count = seed * SWARM_SEEDS, 10 if self.small else SWARM_SEEDS
+        first = FIRST_WIDE_SEED + seed * SWARM_SEEDS
+        count = 10 if self.small else SWARM_SEEDS
         words = ["swarm", "--seeds", f"{first}..{first + count - 1}"]
         done = call(self.corvid, *words, "--jobs", self.threads, allowed=(0, 1))
         return done | {"command": " ".join(words)}

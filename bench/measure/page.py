@@ -11,6 +11,7 @@ from .catalogue import (
     POLICY_REGIMES,
     REGIMES,
     REJOIN_RATES,
+    SIZES,
     SPEED_PARTS,
     WITHOUT_ROOFLINE,
 )
@@ -111,8 +112,8 @@ class Figures:
         out = "# Measurements\n\n" + text(
             f"Every figure on this page was taken at commit {self.commit}, by "
             "[one script](../bench/README.md#the-page-of-measurements), which also wrote the page. "
-            "Each section says whether it is simulated. The journal has the figures of earlier "
-            "commits, in its files `past-runs-*.md`."
+            "Each section says whether it is simulated. [The journal](../journal/README.md#runs) "
+            "has longer runs, and the figures of earlier commits."
         )
         if self.rows[0].small:
             out += text(
@@ -140,7 +141,7 @@ class Figures:
         lines = [
             [
                 f"`{regime}`",
-                REGIMES[regime],
+                REGIMES[regime] + (f" (`{SIZES[regime]}`)" if regime in SIZES else ""),
                 self.of_bound(rows),
                 ", ".join(self.of_bound([row]).rstrip("%") for row in rows),
                 self.of_bound(self.simulated(f"before/{regime}/*")),
@@ -150,7 +151,8 @@ class Figures:
         ]
         return (
             text(
-                "These figures are **simulated**. Each run is one sol of 60 rovers and 3 landers, "
+                "These figures are **simulated**. Unless its row gives other options, a run is "
+                "one sol of 60 rovers and 3 landers, "
                 "with about 200,000 tasks and cuts of 2 to 30 hours, in which no operator acts. "
                 "The tasks on time are given as a share of [the roofline](rehearsing.md#the-report), "
                 "which a scheduler with perfect foresight could not pass. For "
@@ -165,7 +167,22 @@ class Figures:
                 f"Regime | What happens | On time | Each seed | {release} | Audit",
                 lines,
             )
+            + self.on_earth()
             + self.outlook()
+        )
+
+    def on_earth(self) -> str:
+        def share(rows: list[Row]) -> str:
+            came = total(rows, "deliveries_by_node", "earth", "on_time")
+            return percent(came, total(rows, "bound_on_earth"))
+
+        rows = self.simulated("sim/earth/*")
+        if not rows:
+            return ""
+        return text(
+            "The row `earth` counts results at their home on Mars. The hazard maps must also reach "
+            f"Earth, where {share(rows)} as many are on time as their roofline allows. The seeds "
+            f"have {', '.join(share([row]) for row in rows)}."
         )
 
     def outlook(self) -> str:
@@ -213,7 +230,7 @@ class Figures:
             "These are of the same **simulated** runs. A wait lasts from when a task's plan and raw "
             "data exist until it is accepted at home. It is the median seed's, and it can be long "
             "because nodes schedule for deadlines. Repeated work is a share of all slot time. "
-            "Payload is what all links carry in a run, for about 490 GB of raw data."
+            "Payload is what all links carry in a run. Each rover makes about 8 GB of raw data a sol."
         ) + table(
             "Regime | Wait: p50, p99 | Repeated work | Late for votes | Raw data saved | "
             "Raw items refused | Payload | Metadata a task",
@@ -270,11 +287,17 @@ class Figures:
     def large(self) -> str:
         def line(row: Row) -> list[str]:
             report = row.figures
+            months = [
+                month["on_time"] / month["ceiling"]
+                for month in report.get("by_month", [])
+                if month["ceiling"]
+            ]
             return [
                 f"`{LARGE[row.part(1)]} --seed {row.part(2)}`",
                 f"{report['nodes']:,}",
                 f"{report['tasks']:,}",
                 percent(report["on_time"], report["ceiling"]["on_time"]),
+                f"{min(months):.1%}" if len(months) > 1 else "-",
                 f"{report['raw']['refused']:,} of {report['raw']['items']:,}",
                 audit([row]),
             ]
@@ -282,7 +305,8 @@ class Figures:
         return text(
             "These runs are **simulated**, and their bound is the ceiling."
         ) + table(
-            "Options of `corvid gen` | Nodes | Tasks | On time | Raw items refused | Audit",
+            "Options of `corvid gen` | Nodes | Tasks | On time | Worst 30 sols | "
+            "Raw items refused | Audit",
             map(line, self.simulated("large/*")),
         )
 
@@ -373,8 +397,8 @@ class Figures:
                 f"In a simulated sol of 63 nodes, {shares['reference']} as many tasks are on time as "
                 f"a scheduler with perfect foresight could at best manage. That is {shares['lander-lost']} "
                 f"with a lander destroyed, {shares['home-lost']} with the plan's home destroyed, "
-                f"{shares['tactical']} with 4-hour deadlines, {shares['overload']} with twice the "
-                f"work, and {shares['thin']} with a tenth of the link rates."
+                f"{shares['cut-off-teams']} with teams cut off, {shares['earth']} with the plan sent from "
+                f"Earth, {shares['tactical']} with 4-hour deadlines, and {shares['storm']} around a storm."
             )
         for row in self.named("rejoin/lots/63")[:1]:
             if row.figures["agreed"]:
