@@ -12,11 +12,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PackId, TaskId};
-use crate::io::Write;
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
 use crate::pack::Item;
-use crate::record::Record;
 use crate::vault::{Entry, PackSet, Vault};
 
 /// No name can hold it. It begins the key of each line that is not of raw data, so that a search
@@ -116,7 +114,7 @@ impl Page {
 
 /// A driver's pages, and its index of them. The rules of a [`Vault`] hold for it.
 ///
-/// It takes a page in some time after the [`Record::Page`] is durable, or never. A node is started
+/// It takes a page in some time after its record is durable, or never. A node is started
 /// with the records of those that it has not taken.
 pub trait Book: Debug + Send + Sync {
     fn is_empty(&self) -> bool;
@@ -231,18 +229,20 @@ impl Register {
         &self.packs
     }
 
-    /// Gives the pack a page if it has none, and adds the lines that it lacks.
-    pub fn enter_page(&mut self, pack: PackId, mut lines: Vec<Line>, writes: &mut Vec<Write>) {
+    /// Gives the pack a page if it has none, and adds the lines that it lacks. Gives the page if that changed it.
+    #[must_use = "a changed page must be written"]
+    pub fn enter_page(&mut self, pack: PackId, mut lines: Vec<Line>) -> Option<SharedPage> {
         let old = self.page(pack);
         lines.extend(old.iter().flat_map(|page| &page.0).cloned());
         lines.sort_unstable();
         lines.dedup();
-        if old.is_none_or(|old| lines.len() > old.0.len()) {
-            lines.shrink_to_fit();
-            let page = Arc::new(Page(lines));
-            writes.push(Write::Put(Record::Page(pack, page.clone())));
-            self.load(pack, page);
+        if old.is_some_and(|old| lines.len() <= old.0.len()) {
+            return None;
         }
+        lines.shrink_to_fit();
+        let page = Arc::new(Page(lines));
+        self.load(pack, page.clone());
+        Some(page)
     }
 
     pub fn load(&mut self, pack: PackId, page: SharedPage) {

@@ -3,8 +3,7 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ids::Hash;
-use crate::ledger::runs::digest_of;
+use crate::ids::{Hash, digest_of};
 use crate::pack::Blob;
 
 /// Compare two with [`Self::matches`]. The first three are all that disk formats up to 1.5 kept.

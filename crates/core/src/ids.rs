@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A node's position in the fleet file. Nodes are only ever appended, so it never changes.
 #[derive(
@@ -185,6 +186,16 @@ impl fmt::Debug for Hash {
 }
 
 impl PlanId {
+    pub(crate) fn of(content: Hash, witnesses: &[NodeId]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&content.0);
+        for witness in witnesses {
+            hasher.update(&witness.0.to_le_bytes());
+        }
+        let hash = hasher.finalize();
+        Self(std::array::from_fn(|k| hash.as_bytes()[k]))
+    }
+
     /// Reads an id exactly as it is displayed.
     pub fn parse(text: &str) -> Option<Self> {
         let id = Self(u64::from_str_radix(text, 16).ok()?.to_be_bytes());
@@ -216,4 +227,24 @@ impl fmt::Display for PackId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.start, self.seq)
     }
+}
+
+/// The same on every node for equal values.
+pub fn digest_of(value: &impl Serialize) -> u64 {
+    match postcard::to_slice(value, &mut [0; 256]) {
+        Ok(bytes) => xxh3_64(bytes),
+        Err(_) => xxh3_64(&postcard::to_stdvec(value).expect("ledger values always encode")),
+    }
+}
+
+/// Collects ascending indices into ranges.
+pub fn ranges_of(indices: impl IntoIterator<Item = u32>) -> Vec<Range<u32>> {
+    let mut ranges: Vec<Range<u32>> = Vec::new();
+    for index in indices {
+        match ranges.last_mut() {
+            Some(last) if last.end == index => last.end += 1,
+            _ => ranges.push(index..index + 1),
+        }
+    }
+    ranges
 }

@@ -11,7 +11,6 @@
 //! make a step durable must drop the node and start a new one from its disk.
 
 pub mod gate;
-mod limits;
 pub mod mail;
 pub mod screen;
 
@@ -22,12 +21,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::limits::Limits;
 use self::mail::{MailEffect, MailEvent};
 use crate::fleet::{Fleet, Forecast, Kind};
 use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
+use crate::ledger::Edit;
+pub use crate::ledger::clocks::Lease;
 use crate::ledger::decrees::FileKind;
+pub use crate::ledger::deeds::Order;
 use crate::ledger::estimates::Estimate;
+pub use crate::limits::Limits;
 use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
 use crate::plan::{NameError, PlanDef, StandingId};
@@ -216,20 +218,6 @@ pub struct Sealing {
     pub partial: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    Cancel,
-    /// Undoes a cancel, and gives failed tasks a fresh set of attempts.
-    Retry,
-    Priority(u8),
-    /// Counted from the plan's submission.
-    Deadline(Millis),
-    Withdraw {
-        reason: String,
-        successor: Option<String>,
-    },
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Done,
@@ -315,6 +303,21 @@ pub enum Write {
     DropPack(PackId),
     /// Adds a whole pack to the [`Vault`]. Its record is then left out when a node is started.
     Stow(PackId),
+}
+
+impl From<Edit> for Write {
+    fn from(edit: Edit) -> Self {
+        match edit {
+            Edit::PutShard(key, shard) => Self::Put(Record::Shard(key, shard)),
+            Edit::PutFold(key, runs) => Self::Put(Record::Fold(key, runs)),
+            Edit::PutNews(number, news) => Self::Put(Record::News(number, news)),
+            Edit::PutVolume(number, volume) => Self::Put(Record::Volume(number, volume)),
+            Edit::DeleteShard(key) => Self::Delete(RecordKey::Shard(key)),
+            Edit::DeleteFold(key) => Self::Delete(RecordKey::Fold(key)),
+            Edit::DeleteNews(number) => Self::Delete(RecordKey::News(number)),
+            Edit::DeleteVolume(number) => Self::Delete(RecordKey::Volume(number)),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -438,11 +441,4 @@ pub enum Notice {
     Repeat { plan: PlanId, standing: StandingId, number: u32 },
     /// This node fails tasks of that kind which others finish, and takes none for a while.
     Unfit(String),
-}
-
-/// The end of a right to run, as a reading of its writer's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Lease {
-    pub clock: StartId,
-    pub end_s: u32,
 }

@@ -7,11 +7,13 @@
 pub mod absence;
 pub mod bias;
 pub mod book;
+mod figures;
 mod fingerprint;
 pub mod fleet;
 pub mod ids;
 pub mod io;
 pub mod ledger;
+mod limits;
 mod lookups;
 pub mod migrate;
 pub mod needs;

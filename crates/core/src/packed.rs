@@ -1,9 +1,10 @@
 //! The compressed form of large values: plans, forecasts and sealed lists.
 
+use std::fmt;
 use std::io::Read;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// The first byte of what [`pack`] gives.
 const ENCODING_VERSION: u8 = 1;
@@ -43,5 +44,15 @@ pub fn decode<T: DeserializeOwned>(plain: &[u8]) -> Result<T, String> {
         Ok((value, [])) => Ok(value),
         Ok(_) => Err("bytes follow its end".into()),
         Err(error) => Err(error.to_string()),
+    }
+}
+
+/// Bytes that a trace shows only the number of.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bytes(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+impl fmt::Debug for Bytes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
     }
 }

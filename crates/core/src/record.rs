@@ -8,17 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::absence::Patterns;
 use crate::book::SharedPage;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
-use crate::io::Order;
 use crate::ledger::cabinet::Volume;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::decrees::ReleaseId;
+use crate::ledger::deeds::Order;
 use crate::ledger::fold::FoldKey;
+use crate::ledger::posts::Print;
+use crate::ledger::rolls::Fingerprint;
 use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
-use crate::node::{Missing, Prints, PrintsKey, Remains, SavedTickets};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::power::Spending;
-use crate::sync::sweeps::Headway;
+use crate::sync::sweeps::{Headway, Ticket};
 use crate::sync::{Bookmark, Legacy};
 use crate::time::Millis;
 use crate::wire::Postmark;
@@ -162,6 +163,39 @@ pub struct Trend {
     pub high_bytes: u64,
     /// When a pack last left it.
     pub drained: Millis,
+}
+
+/// The missing packs, as they are stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Missing {
+    pub(crate) packs: Vec<(StartId, Range<u32>)>,
+    /// When the last was found to be missing, in mission time.
+    pub(crate) since: Millis,
+}
+
+/// Released packs, with the ticket that each waits on, and the distant plans that those rest on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedTickets {
+    pub(crate) packs: Vec<(Ticket, StartId, Range<u32>)>,
+    pub(crate) plans: Vec<PlanId>,
+}
+
+/// The start that ran some results, their plan, and the pack that held them.
+pub type PrintsKey = (StartId, PlanId, PackId);
+
+/// Accepted results, by their tasks' indices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prints {
+    pub(crate) since: u64,
+    pub(crate) results: Vec<(u32, Print)>,
+    pub(crate) voids: Vec<(u32, Vec<Range<u32>>)>,
+}
+
+/// A released pack's roll.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remains {
+    pub(crate) names: Box<str>,
+    pub(crate) bytes: Box<[Fingerprint]>,
 }
 
 impl Record {

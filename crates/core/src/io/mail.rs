@@ -4,13 +4,14 @@
 //! Its driver only moves letters, vouches for who wrote each and to whom, and keeps a *spool*: the
 //! pieces of packs that are not whole yet. The node sets room aside for all that it has spooled.
 
-use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, PackId, StartId};
 use crate::pack::SharedManifest;
+pub use crate::packed::Bytes;
+use crate::sync::Leaf;
 use crate::time::Millis;
 use crate::wire::Malformed;
 
@@ -76,31 +77,6 @@ impl Piece {
 /// Packs are cut only at multiples of this, so that tiny pieces cannot fill a spool with overhead.
 pub(crate) fn grain(data_scale: u64) -> u64 {
     (4096 / data_scale).max(1)
-}
-
-/// Bytes that a trace shows only the number of.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bytes(#[serde(with = "serde_bytes")] pub Vec<u8>);
-
-impl fmt::Debug for Bytes {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes", self.0.len())
-    }
-}
-
-/// One of the parts into which the writer's state is [cut](crate::sync::Editions).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leaf {
-    pub number: u64,
-    /// The numbers of its chapter's leaves.
-    pub first: u64,
-    pub last: u64,
-    /// If the chapter begins an edition, the edition that it follows. With 0 it has everything.
-    pub base: Option<u64>,
-    /// Everything, that is, but what came up to this edition of an earlier start of the writer.
-    pub inherits: Option<(StartId, u64)>,
-    pub ends_edition: bool,
-    pub bytes: Bytes,
 }
 
 /// A message that stands alone.

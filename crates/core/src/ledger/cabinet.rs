@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::dossier::{Dossier, DossierId, Stub};
 use super::{BatchId, Shard};
 use crate::ids::PlanId;
-use crate::io::mail::Bytes;
+use crate::packed::Bytes;
 use crate::vault::{NoVault, Vault};
 
 /// A volume ends with the dossier that takes it past this. Each lookup reads a whole one.

@@ -5,8 +5,8 @@ use smallvec::SmallVec;
 
 use super::Shard;
 use super::runs::{Lattice, Shared, join_sorted};
+use crate::figures::{Figure, Figures};
 use crate::ids::{NameKey, NodeId};
-use crate::policy::{Figure, Figures};
 use crate::time::{Millis, SECOND};
 
 /// What must be known of a plan before, or without, its definition.

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::task::{TaskCell, Token};
 use crate::ids::{NodeId, StartId};
-use crate::io::Lease;
 use crate::planted::Bug;
 use crate::time::{Millis, SECOND, SOL};
 
@@ -17,6 +16,13 @@ use crate::time::{Millis, SECOND, SOL};
 pub const CLAIM_MARGIN: Millis = 5 * SECOND;
 /// The clock of a start that has been followed by another is dropped once it is unheard of for this long.
 const KEPT_FOR: Millis = 2 * SOL;
+
+/// The end of a right to run, as a reading of its writer's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    pub clock: StartId,
+    pub end_s: u32,
+}
 
 /// What one node passes on about a clock. Whole seconds, rounded down, keep it a lower bound.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::runs::Lattice;
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{NodeId, PlanId};
-use crate::io::Order;
 use crate::time::Millis;
 
 pub const MAX_AUTHOR_BYTES: usize = 64;
@@ -16,6 +15,21 @@ pub const MAX_AUTHOR_BYTES: usize = 64;
 const MOST_DEEDS: usize = 32;
 /// Tasks in more runs than this are recorded by their first and last.
 const MOST_RUNS: usize = 8;
+
+/// What a planner asks of tasks that have been submitted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Cancel,
+    /// Undoes a cancel, and gives failed tasks a fresh set of attempts.
+    Retry,
+    Priority(u8),
+    /// Counted from the plan's submission.
+    Deadline(Millis),
+    Withdraw {
+        reason: String,
+        successor: Option<String>,
+    },
+}
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

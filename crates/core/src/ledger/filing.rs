@@ -9,11 +9,10 @@ use super::cabinet::{Cabinet, Volume};
 use super::copies::PackCell;
 use super::dossier::{Dossier, DossierId};
 use super::task::{Skip, TaskCell};
+use super::writing::Edit;
 use super::{BatchId, Change, Entry, Ledger, OnDisk, Shard, ShardKey};
 use crate::ids::{PlanId, StartId};
-use crate::io::Write;
 use crate::lookups::Lookups;
-use crate::record::{Record, RecordKey};
 use crate::vault::Vault;
 
 #[derive(Debug, Default)]
@@ -163,7 +162,7 @@ impl Ledger {
 
     /// Files dossiers whose shards are in memory, each with the note for its card, and gives the
     /// writes that do the same on disk.
-    pub fn file(&mut self, dossiers: &[(DossierId, Vec<u8>)]) -> Vec<Write> {
+    pub fn file(&mut self, dossiers: &[(DossierId, Vec<u8>)]) -> Vec<Edit> {
         let (mut writes, mut volume, mut version) = (Vec::new(), Volume::default(), 0);
         for (place, (id, note)) in dossiers.iter().enumerate() {
             let mut dossier = Dossier::new();
@@ -174,14 +173,14 @@ impl Ledger {
                 }
                 version = version.max(entry.version);
                 dossier.push((key, entry.shard));
-                writes.push(Write::Delete(RecordKey::Shard(key)));
+                writes.push(Edit::DeleteShard(key));
             }
             volume.add(*id, note, &dossier);
             if volume.is_full() || place + 1 == dossiers.len() {
                 let (number, volume) =
                     (self.filed.cabinet.next_volume(), Arc::new(std::mem::take(&mut volume)));
                 self.shelve(number, &volume, std::mem::take(&mut version));
-                writes.push(Write::Put(Record::Volume(number, volume)));
+                writes.push(Edit::PutVolume(number, volume));
                 self.writing.tidy_soon();
             }
         }
@@ -197,7 +196,7 @@ impl Ledger {
     fn shelve(&mut self, number: u32, volume: &Arc<Volume>, version: u64) {
         self.filed.up_to = self.filed.up_to.max(version);
         for spent in self.filed.cabinet.add(number, volume, version) {
-            self.writing.delete(RecordKey::Volume(spent));
+            self.writing.delete_volume(spent);
         }
     }
 
@@ -233,7 +232,7 @@ impl Ledger {
             self.filed.has_taken = true;
             self.filed.lookups.remove(&id);
             if let Some(spent) = spent {
-                self.writing.delete(RecordKey::Volume(spent));
+                self.writing.delete_volume(spent);
             }
             for (key, shard) in dossier {
                 let mut entry = Entry::new(shard, version, OnDisk::Whole);
@@ -257,7 +256,7 @@ impl Ledger {
         let taken = self.filed.dossier_with(key).and_then(|id| self.filed.cabinet.take(id));
         self.filed.has_taken |= taken.is_some();
         if let Some((_, Some(spent))) = taken {
-            self.writing.delete(RecordKey::Volume(spent));
+            self.writing.delete_volume(spent);
         }
     }
 

@@ -16,10 +16,9 @@ use super::copies::PackCell;
 use super::dossier::DossierId;
 use super::runs::{Runs, digest_of};
 use super::shard::{BATCH_TASKS, SERIES_PACKS};
+use super::writing::Edit;
 use super::{BatchId, Change, Entry, Ledger, OnDisk, SeriesId, Shard, ShardKey};
 use crate::ids::{PlanId, StartId};
-use crate::io::Write;
-use crate::record::{Record, RecordKey};
 
 /// A fold tells this many ages of its shards apart. A peer that was last level before the oldest
 /// has more listed to it than it needs.
@@ -120,7 +119,7 @@ impl Shard {
 impl Ledger {
     /// Folds the settled shards that have not changed after `version`, and gives the writes that
     /// do the same on disk.
-    pub fn fold(&mut self, version: u64) -> Vec<Write> {
+    pub fn fold(&mut self, version: u64) -> Vec<Edit> {
         let settled = |_: &ShardKey, e: &mut Entry| e.version <= version && e.shard.is_settled();
         let mut entries: Vec<_> = self.shards.extract_if(settled).collect();
         entries.sort_unstable_by_key(|(key, _)| *key);
@@ -138,12 +137,12 @@ impl Ledger {
                 let number = fold_of(*key).1;
                 fold.runs.overlay(&entry.shard);
                 fold.versions.insert(number..number + 1, latest);
-                writes.push(Write::Delete(RecordKey::Shard(*key)));
+                writes.push(Edit::DeleteShard(*key));
             }
             self.folded_up_to = self.folded_up_to.max(latest);
             self.fold_sums.toggle(key, &fold.runs);
             fold.merge_old_ages();
-            writes.push(Write::Put(Record::Fold(key, fold.runs.clone())));
+            writes.push(Edit::PutFold(key, fold.runs.clone()));
         }
         self.share_cells(version);
         self.writing.tidy_soon();
@@ -152,7 +151,7 @@ impl Ledger {
 
     /// Files the folded series whose packs are all released or spent, and gives the writes that do the same on
     /// disk. It leaves those with a cell that `stays`, and those that cost a fold nothing.
-    pub fn file_released_series(&mut self, stays: impl Fn(&PackCell) -> bool) -> Vec<Write> {
+    pub fn file_released_series(&mut self, stays: impl Fn(&PackCell) -> bool) -> Vec<Edit> {
         let mut chosen = Vec::new();
         for (&key, fold) in &self.folds {
             let (FoldKey::Packs(start), Shard::Packs(runs)) = (key, &fold.runs) else { continue };
@@ -180,7 +179,7 @@ impl Ledger {
 
     /// Cuts these series, which are sorted, out of their fold. The part of any other stays, since that
     /// may be all that the disk has of one that is unfolded.
-    fn trim_fold(&mut self, key: FoldKey, gone: &[SeriesId]) -> Write {
+    fn trim_fold(&mut self, key: FoldKey, gone: &[SeriesId]) -> Edit {
         let mut fold = self.folds.remove(&key).expect("the series were in it");
         self.fold_sums.toggle(key, &fold.runs);
         let starts = [0].into_iter().chain(gone.iter().map(|it| it.packs().end));
@@ -188,10 +187,10 @@ impl Ledger {
         let kept = starts.zip(ends).map(|(start, end)| start..end);
         fold.runs = fold.runs.slice(kept.filter(|it| !it.is_empty()));
         if fold.runs.run_count() == 0 {
-            return Write::Delete(RecordKey::Fold(key));
+            return Edit::DeleteFold(key);
         }
         self.fold_sums.toggle(key, &fold.runs);
-        let write = Write::Put(Record::Fold(key, fold.runs.clone()));
+        let write = Edit::PutFold(key, fold.runs.clone());
         self.folds.insert(key, fold);
         write
     }
@@ -218,7 +217,7 @@ impl Ledger {
             for (key, tasks) in numbers.into_iter().map(|number| key.shard(number)) {
                 self.add(key, runs.slice([tasks]));
             }
-            return self.writing.delete(RecordKey::Fold(key));
+            return self.writing.delete_fold(key);
         }
         self.version += 1;
         self.folded_up_to = self.version;

@@ -58,6 +58,7 @@ use self::runs::{Runs, Shared};
 pub use self::shard::{BatchId, SeriesId};
 use self::task::TaskCell;
 use self::terms::{Answer, PanelId, Terms};
+pub use self::writing::Edit;
 use self::writing::{OnDisk, Writing};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
 

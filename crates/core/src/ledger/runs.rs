@@ -13,6 +13,8 @@ use smallvec::SmallVec;
 use thin_vec::ThinVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use crate::ids::{digest_of, ranges_of};
+
 use super::recurring::Recurring;
 
 /// Up to this many runs are put in place one by one, which leaves those between them alone.
@@ -26,14 +28,6 @@ pub trait Lattice: Clone + Default + PartialEq + Serialize + 'static {
     /// Where an equal value may be found, if this is one that many cells come to have.
     fn recurs_in(&self) -> Option<&'static LocalKey<Recurring<Self>>> {
         None
-    }
-}
-
-/// The same on every node for equal values.
-pub fn digest_of(value: &impl Serialize) -> u64 {
-    match postcard::to_slice(value, &mut [0; 256]) {
-        Ok(bytes) => xxh3_64(bytes),
-        Err(_) => xxh3_64(&postcard::to_stdvec(value).expect("ledger values always encode")),
     }
 }
 
@@ -425,16 +419,4 @@ pub fn join_sorted<T: Clone, K: Ord>(
             Err(at) => list.insert_at(at, entry.clone()),
         }
     }
-}
-
-/// Collects ascending indices into ranges.
-pub fn ranges_of(indices: impl IntoIterator<Item = u32>) -> Vec<Range<u32>> {
-    let mut ranges: Vec<Range<u32>> = Vec::new();
-    for index in indices {
-        match ranges.last_mut() {
-            Some(last) if last.end == index => last.end += 1,
-            _ => ranges.push(index..index + 1),
-        }
-    }
-    ranges
 }

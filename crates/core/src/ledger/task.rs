@@ -12,6 +12,7 @@ use thin_vec::ThinVec;
 
 pub use self::giving_up::{Motion, Round, is_result};
 pub use self::marks::{Cause, Failure, Marks, MarksByte};
+use super::clocks::Lease;
 use super::late::Timing;
 use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
@@ -20,7 +21,6 @@ use super::terms::TermId;
 use super::undoing::Stops;
 pub use super::withdrawal::Withdrawal;
 use crate::ids::{NodeId, RunId, StartId};
-use crate::io::Lease;
 use crate::time::Millis;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

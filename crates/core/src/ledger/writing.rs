@@ -1,17 +1,18 @@
 //! Putting the ledger's changes on disk at a cost that follows the changes.
 //!
 //! A step changes two or three of the hundreds of runs in each of a dozen shards. It writes only
-//! those, as one [`Record::News`]. Once such records are a good part of the size of the shards that
+//! those, as one record of news. Once such records are a good part of the size of the shards that
 //! they amend, those shards are written whole and the records are deleted. Facts merge by union, so
 //! a start may read the records in any order, and one that is out of date does no harm.
 
 use std::mem::{replace, take};
 use std::ops::Range;
+use std::sync::Arc;
 
+use super::cabinet::Volume;
 use super::entry::Entry;
+use super::fold::FoldKey;
 use super::{Ledger, Shard, ShardKey};
-use crate::io::Write;
-use crate::record::{Record, RecordKey};
 
 /// A change of more runs than this is written as a whole shard.
 const MOST_RUNS: usize = 64;
@@ -19,6 +20,19 @@ const MOST_RUNS: usize = 64;
 const SHARD_RUNS_A_NEWS_RUN: usize = 4;
 /// They wait for at least this many runs of news.
 const FEWEST_RUNS: usize = 256;
+
+/// A change to the ledger's records on disk. The node makes a write of each.
+#[derive(Clone, Debug)]
+pub enum Edit {
+    PutShard(ShardKey, Shard),
+    PutFold(FoldKey, Shard),
+    PutNews(u64, Arc<[(ShardKey, Shard)]>),
+    PutVolume(u32, Arc<Volume>),
+    DeleteShard(ShardKey),
+    DeleteFold(FoldKey),
+    DeleteNews(u64),
+    DeleteVolume(u32),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OnDisk {
@@ -32,8 +46,8 @@ pub enum OnDisk {
 #[derive(Debug, Default)]
 pub struct Writing {
     due: Vec<ShardKey>,
-    /// Records that those replace.
-    replaced: Vec<RecordKey>,
+    /// Deletions of the records that those replace.
+    replaced: Vec<Edit>,
     /// This step's.
     news: Vec<(ShardKey, Shard)>,
     /// The numbers of the records of news that are on disk, and how many runs they hold.
@@ -65,9 +79,14 @@ impl Writing {
         self.news.push((key, news));
     }
 
-    /// Deletes a record in the step that writes the shards which have come out of it.
-    pub fn delete(&mut self, record: RecordKey) {
-        self.replaced.push(record);
+    /// Deletes a fold's record in the step that writes the shards which have come out of it.
+    pub fn delete_fold(&mut self, key: FoldKey) {
+        self.replaced.push(Edit::DeleteFold(key));
+    }
+
+    /// The same for a volume's.
+    pub fn delete_volume(&mut self, number: u32) {
+        self.replaced.push(Edit::DeleteVolume(number));
     }
 
     /// Has this step write every amended shard whole, and delete the records of news.
@@ -99,29 +118,29 @@ impl Ledger {
     }
 
     /// Adds the writes that put all changes since the last call on disk.
-    pub fn write_changes(&mut self, writes: &mut Vec<Write>) {
+    pub fn write_changes<W: From<Edit>>(&mut self, writes: &mut Vec<W>) {
         if !self.has_changes() {
             self.filed.end_step();
         }
         let Self { shards, writing, .. } = self;
-        writes.extend(writing.replaced.drain(..).map(Write::Delete));
+        writes.extend(writing.replaced.drain(..).map(W::from));
         if writing.news_runs >= FEWEST_RUNS.max(writing.amended_runs / SHARD_RUNS_A_NEWS_RUN) {
             let Writing { records, amended, due, .. } = take(writing);
             *writing = Writing { due, records: records.end..records.end, ..Writing::default() };
-            writes.extend(records.map(|number| Write::Delete(RecordKey::News(number))));
+            writes.extend(records.map(|number| Edit::DeleteNews(number).into()));
             for key in amended {
                 let entry = shards.get_mut(&key).filter(|entry| entry.on_disk == OnDisk::Amended);
                 entry.into_iter().for_each(|entry| writing.write_whole(key, entry));
             }
         } else if !writing.news.is_empty() {
             let news = writing.news.drain(..).collect();
-            writes.push(Write::Put(Record::News(writing.records.end, news)));
+            writes.push(Edit::PutNews(writing.records.end, news).into());
             writing.records.end += 1;
         }
         writes.extend(writing.due.drain(..).filter_map(|key| {
             let entry = shards.get_mut(&key)?;
             entry.on_disk = OnDisk::Whole;
-            Some(Write::Put(Record::Shard(key, entry.shard.clone())))
+            Some(Edit::PutShard(key, entry.shard.clone()).into())
         }));
     }
 }

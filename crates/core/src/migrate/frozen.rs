@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NameKey, NodeId, PackId, PlanId, RunId, StartId};
-use crate::io::Lease;
 use crate::ledger::cards::{Latest, Part, Troubles, Wants};
+use crate::ledger::clocks::Lease;
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal};
 use crate::ledger::definitions::Definition;

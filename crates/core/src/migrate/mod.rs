@@ -18,7 +18,6 @@ use crate::ledger::decrees::{ExactRelease, Horizon, Release};
 use crate::ledger::definitions::Definition;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::node::plan_id;
 use crate::plan::Plan;
 use crate::policy::{Figure, Figures};
 use crate::record::Record;
@@ -110,7 +109,7 @@ impl Gathered {
             let bytes = Vec::from_iter(parts.values().flat_map(|part| part.0.iter().copied()));
             let is_it = |plan: Plan| match self.shards.get(&ShardKey::Header(id)) {
                 Some(Shard::Header(header)) => {
-                    plan_id(plan.content_hash(), &header.witnesses) == id
+                    PlanId::of(plan.content_hash(), &header.witnesses) == id
                 }
                 _ => true,
             };

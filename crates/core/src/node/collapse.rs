@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use super::Node;
 use crate::fleet::Role;
 use crate::ids::StartId;
+use crate::io::Write;
 use crate::ledger::Shard;
 use crate::ledger::copies::PackCell;
 use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
@@ -75,7 +76,7 @@ impl Node {
             let relayed = relayed.map(|pack| pack.id).collect();
             self.storage_mut().evict_unused(OLD, relayed);
         }
-        self.cx.step.writes.extend(self.cx.ledger.fold(version));
+        self.cx.step.writes.extend(self.cx.ledger.fold(version).into_iter().map(Write::from));
         // A rover reads no filed series at a start, and no node does when a rover is missed.
         let (fleet, me) = (&self.cx.fleet, self.cx.me);
         let stays = |cell: &PackCell| {
@@ -83,7 +84,10 @@ impl Node {
                 cell.keepers().filter(|&it| !fleet.contains(it) || fleet.role(it) == Role::Rover);
             rovers.any(|rover| rover == me || !cell.released)
         };
-        self.cx.step.writes.extend(self.cx.ledger.file_released_series(stays));
+        self.cx
+            .step
+            .writes
+            .extend(self.cx.ledger.file_released_series(stays).into_iter().map(Write::from));
         self.storage_mut().file_old_releases(version);
     }
 

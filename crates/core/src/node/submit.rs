@@ -10,7 +10,7 @@ use smallvec::smallvec;
 
 use super::Node;
 use super::acceptance::Choice;
-use crate::ids::{Hash, NodeId, PlanId};
+use crate::ids::{NodeId, PlanId};
 use crate::io::{Order, Refusal, Reply};
 use crate::ledger::Header;
 use crate::plan::{Draft, Plan, PlanDef, lies_inside};
@@ -104,7 +104,7 @@ impl Node {
         }
         let Choice { witnesses, warnings } = self.weigh(&plan, &apart)?;
 
-        let id = plan_id(plan.content_hash(), &witnesses);
+        let id = PlanId::of(plan.content_hash(), &witnesses);
         // A header can outlive the only disk that had the rest, so what is missing is written anew.
         let known_before = self.cx.ledger.header(id).is_some();
         let (now, repeat) = (self.cx.mission_time(), plan.def().repeat().cloned());
@@ -172,7 +172,7 @@ impl Node {
             self.plans.named(&plan.def().name).filter(|id| !self.plans.contains_key(id));
         let mut headers = undefined.filter_map(|id| Some((id, self.cx.ledger.header(id)?)));
         let (_, header) =
-            headers.find(|(id, it)| plan_id(plan.content_hash(), &it.witnesses) == *id)?;
+            headers.find(|(id, it)| PlanId::of(plan.content_hash(), &it.witnesses) == *id)?;
         Some(header.witnesses.clone())
     }
 
@@ -228,12 +228,4 @@ fn sampled_inputs(plan: &Plan) -> impl Iterator<Item = String> {
         positions.flat_map(move |position| tasks.map(|task| plan.input(task, position)))
     });
     inputs.take(SAMPLED_INPUTS)
-}
-
-pub(crate) fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&content.0);
-    witnesses.iter().for_each(|witness| _ = hasher.update(&witness.0.to_le_bytes()));
-    let hash = hasher.finalize();
-    PlanId(std::array::from_fn(|k| hash.as_bytes()[k]))
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{MAX_SPAN, Plan, PlanDef, PlanError, PlanKey, Values};
 use crate::fleet::Fleet;
-use crate::ledger::runs::digest_of;
+use crate::ids::digest_of;
 use crate::time::{MINUTE, Millis};
 
 /// Every repeat leaves a header and a definition on each node, as any plan does.

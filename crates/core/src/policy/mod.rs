@@ -4,7 +4,6 @@
 //! rules, so no policy can break a promise.
 
 mod cargo;
-mod figures;
 mod link;
 mod load;
 mod prospects;
@@ -13,12 +12,12 @@ mod work;
 use std::sync::Arc;
 
 pub use self::cargo::*;
-pub use self::figures::{Figure, Figures};
 pub use self::link::*;
 pub use self::load::*;
 pub use self::prospects::*;
 pub use self::work::*;
 use crate::absence::Absences;
+pub use crate::figures::{Figure, Figures};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::Ledger;

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::scope::Scope;
-use crate::io::Limits;
 use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::limits::Limits;
 
 /// A list must cross whole, so it grows by no more than this. Pins and releases, which can be large,
 /// are listed first.

@@ -41,7 +41,7 @@ use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::known::Had;
-pub use self::letters::{Bookmark, Editions, Legacy, Mark, Reading, Report};
+pub use self::letters::{Bookmark, Editions, Leaf, Legacy, Mark, Reading, Report};
 use self::listing::{Choice, Listing, ShortDigest};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
@@ -52,8 +52,8 @@ use self::session::Session;
 use self::sweeps::{Sweep, SweepSet, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
-use crate::io::Limits;
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
+use crate::limits::Limits;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {

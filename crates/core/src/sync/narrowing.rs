@@ -9,10 +9,10 @@
 //! A line is dropped only if the other list has it too, so no fact is kept from either side.
 
 use super::listing::{ShortDigest, shorten};
-use crate::io::Limits;
 use crate::ledger::cabinet::Stubs;
 use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
+use crate::limits::Limits;
 
 /// Each costs a round trip.
 const MOST_ROUNDS: u8 = 4;

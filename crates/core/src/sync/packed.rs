@@ -12,11 +12,11 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::parcel::Parcel;
-use crate::io::Limits;
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::{Lattice, Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{Shard, ShardKey};
+use crate::limits::Limits;
 
 /// More than a full parcel and one more shard can have.
 const MOST_RUNS: usize = 4 * Limits::REAL.parcel_bytes;

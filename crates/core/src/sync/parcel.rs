@@ -2,10 +2,10 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::io::Limits;
 use crate::ledger::runs::{Lattice, Runs};
 use crate::ledger::shard::CELL_BYTES;
 use crate::ledger::{Shard, ShardKey};
+use crate::limits::Limits;
 
 #[derive(Clone, Debug, Default)]
 pub struct Parcel(pub(super) Vec<(ShardKey, Shard)>);

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::node_set::NodeSet;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
-use crate::io::Limits;
 use crate::ledger::shard::Reach;
 use crate::ledger::{Shard, ShardKey};
+use crate::limits::Limits;
 
 /// Whether nodes take only what concerns their basins. That needs landers in every basin.
 pub fn is_scoped(fleet: &Fleet, limits: &Limits) -> bool {

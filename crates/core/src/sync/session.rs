@@ -14,9 +14,9 @@ use super::sweeps::SweepSet;
 use super::withheld::Withheld;
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
-use crate::io::Limits;
 use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::limits::Limits;
 
 #[derive(Debug)]
 pub struct Session {

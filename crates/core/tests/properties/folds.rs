@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::{NodeId, PackId, StartId};
 use corvid_core::io::Write;
-use corvid_core::ledger::Ledger;
 use corvid_core::ledger::copies::{CopyToken, PackCell};
+use corvid_core::ledger::{Edit, Ledger};
 use corvid_core::record::{Record, RecordKey};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -104,10 +104,10 @@ fn what_is_written_follows_what_changes_and_a_restart_finds_it_all() {
 }
 
 /// Gives the number of runs that were written.
-fn apply(writes: Vec<Write>, disk: &mut BTreeMap<RecordKey, Record>) -> usize {
+fn apply(writes: Vec<Edit>, disk: &mut BTreeMap<RecordKey, Record>) -> usize {
     let mut runs = 0;
     for write in writes {
-        match write {
+        match write.into() {
             Write::Put(record) => {
                 runs += match &record {
                     Record::Shard(_, shard) | Record::Fold(_, shard) => shard.run_count(),

@@ -33,7 +33,7 @@ fn file_plans(disk: &mut Disk) {
                 .map(|it| (DossierId::Batch(it), Vec::new())),
         );
     }
-    disk.commit(ledger.file(&dossiers));
+    disk.commit(ledger.file(&dossiers).into_iter().map(Into::into).collect());
 }
 
 fn assert_has_every_plan(disk: &Disk) {

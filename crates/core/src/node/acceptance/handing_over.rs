@@ -8,7 +8,6 @@ use crate::ledger::{Shard, ShardKey};
 use crate::node::access::{AcceptanceMut, Selection};
 use crate::node::context::Context;
 use crate::node::plans::Plans;
-use crate::node::submit::plan_id;
 use crate::plan::Plan;
 
 /// A refusal names no more of the nodes that it waits for.
@@ -51,7 +50,7 @@ impl Selection<'_> {
         let (fleet, named) = (&self.cx.fleet, &plan.def().witnesses);
         let (old, new) = (fleet.plain_witnesses(named), fleet.witnesses_for(named, &plan.nears()));
         let handover = self.cx.ledger.handover();
-        if handover.lists(plan_id(plan.content_hash(), &old)) {
+        if handover.lists(PlanId::of(plan.content_hash(), &old)) {
             return Ok(old);
         }
         if fleet.escrow.since != Since::Handover {

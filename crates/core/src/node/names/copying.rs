@@ -129,7 +129,7 @@ impl NamesMut<'_> {
         let (question, answer) = (self.cx.ledger.lost_pages(me), self.cx.ledger.found_pages(me));
         for (pack, page) in &answer.value {
             if self.names.copying.lacking.remove(*pack) {
-                self.cx.book.enter_page(*pack, page.0.clone(), &mut self.cx.step.writes);
+                self.enter_page(*pack, page.0.clone());
                 self.names.rolls.review(*pack);
             }
         }

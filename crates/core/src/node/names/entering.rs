@@ -7,11 +7,13 @@
 use crate::book::{Fact, Line, Part};
 use crate::fleet::Role;
 use crate::ids::PackId;
+use crate::io::Write;
 use crate::ledger::rolls::Fingerprint;
 use crate::node::access::{Lookup, NamesMut};
 use crate::pack::Manifest;
 use crate::plan::Plan;
 use crate::planted::Bug;
+use crate::record::Record;
 use crate::vault::Entry;
 
 impl Lookup<'_> {
@@ -68,7 +70,7 @@ impl NamesMut<'_> {
         }
         // Without a page, even an empty one, a scribe would ask the others for it.
         if is_scribe || !lines.is_empty() {
-            self.cx.book.enter_page(pack.id, lines, &mut self.cx.step.writes);
+            self.enter_page(pack.id, lines);
         }
     }
 
@@ -79,9 +81,15 @@ impl NamesMut<'_> {
         self.enter(pack, lines);
     }
 
+    pub(super) fn enter_page(&mut self, pack: PackId, lines: Vec<Line>) {
+        if let Some(page) = self.cx.book.enter_page(pack, lines) {
+            self.cx.write(Write::Put(Record::Page(pack, page)));
+        }
+    }
+
     pub(super) fn enter(&mut self, pack: PackId, lines: Vec<Line>) {
         if !lines.is_empty() {
-            self.cx.book.enter_page(pack, lines, &mut self.cx.step.writes);
+            self.enter_page(pack, lines);
         }
     }
 }

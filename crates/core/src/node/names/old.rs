@@ -1,18 +1,14 @@
 //! Filling the book from the three kinds of record in which disk formats up to 1.5 kept names.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
 
 use crate::book::{Accepted, Fact, Line};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
 use crate::io::Write;
-use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
 use crate::node::access::NamesMut;
 use crate::packed;
-use crate::record::Record;
+use crate::record::{Prints, Record, Remains};
 
 const SEPARATOR: char = '\0';
 /// Data that was put together left together. So once names were being forgotten, a prefix that has
@@ -21,24 +17,6 @@ const FADING_NAMES: usize = 10_000;
 /// In place of a start's nonce, for names whose pack was not kept, and for those that were fading.
 const NO_PACK: [u8; 6] = [0; 6];
 const FADING: [u8; 6] = [0, 0, 0, 0, 0, 1];
-
-/// The start that ran some results, their plan, and the pack that held them.
-pub type PrintsKey = (StartId, PlanId, PackId);
-
-/// Accepted results, by their tasks' indices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Prints {
-    since: u64,
-    results: Vec<(u32, Print)>,
-    voids: Vec<(u32, Vec<Range<u32>>)>,
-}
-
-/// A released pack's roll.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Remains {
-    names: Box<str>,
-    bytes: Box<[Fingerprint]>,
-}
 
 /// Whether the page has names beside which others had been forgotten.
 pub(super) fn is_fading(page: PackId) -> bool {

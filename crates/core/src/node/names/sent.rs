@@ -6,26 +6,14 @@
 //! and a seal waits for that. If no holder is known, the seal waits until sweeps show that there is
 //! none. It waits for no absent node for longer than the fleet's `silence`.
 
-use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
-
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::{Effect, Write};
 use crate::node::access::{Lookup, NamesMut};
-use crate::record::Record;
+use crate::record::{Missing, Record};
 use crate::sync::sweeps::Ticket;
 use crate::time::Millis;
 use crate::vault::PackSet;
-
-/// The missing packs, as they are stored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Missing {
-    packs: Vec<(StartId, Range<u32>)>,
-    /// When the last was found to be missing, in mission time.
-    since: Millis,
-}
 
 #[derive(Debug, Default)]
 pub struct Sent {

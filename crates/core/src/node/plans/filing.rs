@@ -67,8 +67,8 @@ impl PlansMut<'_> {
         if dossiers.is_empty() {
             return true;
         }
-        for write in self.cx.ledger.file(&dossiers) {
-            self.cx.write(write);
+        for edit in self.cx.ledger.file(&dossiers) {
+            self.cx.write(edit.into());
         }
         for (plan, note) in dossiers.iter().filter_map(|(id, note)| Some((id.whole_plan()?, note)))
         {

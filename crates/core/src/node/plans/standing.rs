@@ -18,7 +18,6 @@ use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::context::{ALONE, Context};
 use crate::node::signals::Signal;
-use crate::node::submit::plan_id;
 use crate::plan::{NextRepeat, Plan, Repeat, StandingId};
 use crate::time::{MINUTE, Millis, SECOND};
 
@@ -354,7 +353,7 @@ impl PlansMut<'_> {
                     && !self.cx.is_long_gone(home)
         });
         let (id, takeovers) =
-            (plan_id(plan.content_hash(), &header.witnesses), takeovers.among(&header));
+            (PlanId::of(plan.content_hash(), &header.witnesses), takeovers.among(&header));
         let stands_in = takeovers.as_ref().is_some_and(|it| it.of(self.cx.me).is_some());
         if let Some(takeovers) = takeovers {
             self.cx.ledger.add(ShardKey::Takeovers(id), Shard::Takeovers(Shared::new(takeovers)));

@@ -36,7 +36,6 @@ pub use self::intake::Source;
 use self::loans::Loans;
 pub use self::packing::Leftover;
 use self::packing::Packing;
-pub use self::reclaiming::SavedTickets;
 use self::relayed::Relayed;
 use self::releases::Releases;
 use self::repairs::Repairs;

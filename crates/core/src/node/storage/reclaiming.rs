@@ -7,7 +7,7 @@
 
 mod tickets;
 
-pub use self::tickets::{SavedTickets, Tickets};
+pub use self::tickets::Tickets;
 use super::Storage;
 use super::eviction::TIME_TO_READ;
 use super::holds::Hold;

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use super::plan_id;
 use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PlanId, TaskId};
 use crate::io::{Refusal, Reply};
@@ -242,7 +241,8 @@ impl Node {
         if let Err(place) = header.homes.binary_search(&self.cx.me) {
             header.homes.insert(place, self.cx.me);
         }
-        let (id, bytes) = (plan_id(edition.content_hash(), &header.witnesses), edition.to_bytes());
+        let (id, bytes) =
+            (PlanId::of(edition.content_hash(), &header.witnesses), edition.to_bytes());
         self.cx.sync.take_plan(id);
         self.plans_mut().launch(id, edition, &bytes, header);
         self.cx.push_soon();

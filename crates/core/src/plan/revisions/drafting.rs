@@ -6,8 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Health, Relative, Revision, Version, Versions};
 use crate::fleet::Fleet;
-use crate::ids::{NodeId, PlanId, TaskId};
-use crate::ledger::runs::ranges_of;
+use crate::ids::{NodeId, PlanId, TaskId, ranges_of};
 use crate::plan::deriving::{MOST_NAMES, tag, too_many_names};
 use crate::plan::template::escape_name;
 use crate::plan::{BlockDef, BlockKey, Draft, Output, Plan, PlanError, PlanKey, Series};

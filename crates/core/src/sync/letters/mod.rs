@@ -5,7 +5,7 @@
 //! earlier one, and in order. So facts reach it in no order that a session could not bring.
 //!
 //! An edition is made of *chapters*, which are merged one at a time, and those of numbered
-//! [leaves](crate::io::mail::Leaf), which fit in any letter. An edition goes by the number of its last leaf.
+//! [leaves](Leaf), which fit in any letter. An edition goes by the number of its last leaf.
 
 mod legacy;
 mod reading;
@@ -15,15 +15,33 @@ mod writing;
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 pub use self::legacy::Legacy;
 pub use self::reading::{Bookmark, Reading, Report};
 pub use self::writing::Editions;
 use super::known::{Had, Known};
 use super::scope::Scope;
 use super::{Parcel, Sync, SyncMessage};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, StartId};
 use crate::ledger::Ledger;
+use crate::packed::Bytes;
 use crate::planted::Bug;
+
+/// One of the parts into which the writer's state is [cut](Editions).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaf {
+    pub number: u64,
+    /// The numbers of its chapter's leaves.
+    pub first: u64,
+    pub last: u64,
+    /// If the chapter begins an edition, the edition that it follows. With 0 it has everything.
+    pub base: Option<u64>,
+    /// Everything, that is, but what came up to this edition of an earlier start of the writer.
+    pub inherits: Option<(StartId, u64)>,
+    pub ends_edition: bool,
+    pub bytes: Bytes,
+}
 
 /// What the reader of some edition has of this node's ledger. By default, nothing.
 #[derive(Clone, Debug, Default)]

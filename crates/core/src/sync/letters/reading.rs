@@ -6,8 +6,9 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
+use super::Leaf;
 use crate::ids::StartId;
-use crate::io::mail::{Bytes, Leaf};
+use crate::packed::Bytes;
 use crate::planted::Bug;
 use crate::time::Millis;
 use crate::wire::MAX_MESSAGE_BYTES;

@@ -1,10 +1,11 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::Leaf;
 use super::reading::MOST_EARLY_BYTES;
 use super::*;
 use crate::ids::{Hash, StartId};
-use crate::io::mail::{Bytes, Leaf};
+use crate::packed::Bytes;
 use crate::wire::Message;
 
 const WRITER: StartId = StartId { node: NodeId(0), nonce: [0; 6] };

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Legacy, Mark, Report};
+use super::{Leaf, Legacy, Mark, Report};
 use crate::ids::StartId;
-use crate::io::mail::{Bytes, Leaf};
+use crate::packed::Bytes;
 use crate::sync::SyncMessage;
 use crate::wire::Message;
 

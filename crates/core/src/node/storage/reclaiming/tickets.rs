@@ -1,14 +1,11 @@
 //! Keeping the wait for sweeps on disk, or a keeper that restarts every night might never see its end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
-use crate::ids::{PackId, PlanId, StartId};
+use crate::ids::{PackId, PlanId};
 use crate::io::Write;
 use crate::node::access::StorageMut;
-use crate::record::Record;
+use crate::record::{Record, SavedTickets};
 use crate::sync::sweeps::{Headway, Sweeps, Ticket};
 use crate::vault::PackSet;
 
@@ -24,12 +21,6 @@ pub struct Tickets {
     stage: (u32, bool),
     /// The disk may have the ticket of a pack that has been held since.
     is_stale: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SavedTickets {
-    packs: Vec<(Ticket, StartId, Range<u32>)>,
-    plans: Vec<PlanId>,
 }
 
 impl Tickets {

@@ -68,7 +68,7 @@ impl Released {
         if dossiers.is_empty() {
             return writes;
         }
-        writes.extend(ledger.file(&dossiers));
+        writes.extend(ledger.file(&dossiers).into_iter().map(Write::from));
         self.ranks.retain(|&id, _| !ledger.is_filed(ShardKey::Release(id)));
         self.drop_prefixes(|entry| ranks.contains(&(entry.rank, entry.own.digest())));
         self.take_notes(ledger.cabinet(), dossiers.iter().map(|(id, note)| (*id, &note[..])));

@@ -21,12 +21,12 @@ use super::courier::Courier;
 use super::peers::Peer;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
-use crate::io::mail::{Bytes, Leaf, Letter};
+use crate::io::mail::{Bytes, Letter};
 use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::record::Record;
 use crate::sync::sweeps::SweepSet;
-use crate::sync::{Bookmark, Editions, Reading, Scope};
+use crate::sync::{Bookmark, Editions, Leaf, Reading, Scope};
 use crate::time::{Millis, SECOND};
 use crate::wire::{Fate, Message};
 

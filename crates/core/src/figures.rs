@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 /// The tag of one that is given up is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Figure {
-    /// What [`Policy::spare_percent`](super::Policy::spare_percent) says.
+    /// What [`Policy::spare_percent`](crate::policy::Policy::spare_percent) says.
     SparePercent = 0,
     DatasetMegabytes = 1,
     RecordMegabytes = 2,
