@@ -1,8 +1,9 @@
 //! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
 
-use corvid_core::ids::TaskId;
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Command;
 use corvid_core::plan::BlockDef;
-use corvid_core::time::MINUTE;
+use corvid_core::time::{HOUR, MINUTE};
 
 use crate::bench::{Bench, NODES};
 use crate::{block, plan};
@@ -24,7 +25,6 @@ pub fn waiting(witnesses: std::ops::Range<u16>, near: usize) -> (Bench, TaskId) 
     (bench, TaskId { plan, index: 0 })
 }
 
-/// K8.
 #[test]
 #[should_panic(expected = "it waits for the witness that is cut off")]
 fn a_group_accepts_though_one_witness_is_lost_another_cut_off_and_the_home_restarts() {
@@ -58,15 +58,12 @@ pub fn split_votes() -> (Bench, TaskId) {
     (bench, task)
 }
 
-/// K9.
 #[test]
 #[should_panic(expected = "the votes stay split")]
 fn a_task_is_accepted_though_two_differing_runs_got_votes() {
     let (bench, task) = split_votes();
     assert!(bench.finals.contains(&task), "the votes stay split");
 }
-
-/// K24.
 
 #[test]
 #[should_panic(expected = "one message outlasts a contact")]
@@ -79,4 +76,23 @@ fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
     let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
     assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
+}
+
+#[test]
+#[should_panic(expected = "the last copy is gone")]
+fn full_keepers_spare_released_data_that_an_absent_node_has_pinned() {
+    let mut bench = Bench::new();
+    bench.link(0, 1);
+    bench.put(0, "a", "a");
+    bench.command(0, Command::Flush).unwrap();
+    let saved_by = bench.now + HOUR;
+    bench.run_until(|bench| bench.now >= saved_by);
+    let copies =
+        |bench: &Bench| bench.hosts.iter().filter(|host| host.node.locate("a").is_some()).count();
+    assert_eq!(copies(&bench), 2);
+
+    let names = || vec!["a".into()];
+    bench.command(5, Command::Pin { node: NodeId(1), names: names(), keep: true }).unwrap();
+    bench.command(0, Command::Release { prefixes: vec![], names: names() }).unwrap();
+    assert!(!bench.run_until_full(|bench| copies(bench) == 0), "the last copy is gone");
 }
