@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use corvid_core::fleet::Fleet;
-use corvid_core::ledger::runs::digest_of;
 use corvid_daemon::bundles::{Cut, Depot};
 use corvid_daemon::charter::{Charter, Earlier, Terms};
 use corvid_formats::{Source, bundled_folders};
@@ -35,13 +34,9 @@ impl Bundles {
         Ok(Self { cuts, signed: Vec::new() })
     }
 
-    /// By kind, a hash of what the folders hold, and of the command and environment that choose among that.
-    pub fn contents(&self, fleet: &Fleet) -> impl Iterator<Item = (String, String)> {
-        self.cuts.iter().map(|(name, cut)| {
-            let kind = &fleet.kinds[name];
-            let call = digest_of(&(&kind.command, &kind.environment));
-            (name.clone(), format!("{}-{call:016x}", cut.content))
-        })
+    /// By kind, a hash that changes only with what the folders hold.
+    pub fn contents(&self) -> impl Iterator<Item = (String, String)> {
+        self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.content.to_string()))
     }
 
     pub fn add_to(&mut self, terms: &mut Terms, fleet: &Fleet, old: Option<&Charter>) {

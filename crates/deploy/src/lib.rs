@@ -301,24 +301,40 @@ impl<'a> Deployment<'a> {
         if let Some(old) = old {
             self.amended = old.text() != text;
             self.warnings.extend(programs::unvouched(&self.fleet, &terms, &old.fleet));
-            // Releases before 0.4.0 recorded none.
-            self.record.note_programs(&old.fleet, &old.terms.programs);
+            // An earlier release may have recorded neither.
+            let commands = programs::commands(&Source::new(source.path(), &old.text()))?;
+            record::note(&mut self.record.commands, &old.fleet, &commands);
+            record::note(&mut self.record.programs, &old.fleet, &old.terms.programs);
         }
-        let hashes = terms.programs.into_iter().chain(self.bundles.contents(&self.fleet)).collect();
-        let changed = self.record.note_programs(&self.fleet, &hashes);
-        if let Some(name) = changed.iter().find(|name| !self.request.same_output.contains(name)) {
-            // A plan's results would come from two programs, and nothing would flag that.
-            let cause = format!(
-                "the program of kind {name} has changed and its version has not, or was used \
-                 before; raise the version, or add --same-output {name} if it gives the same \
-                 bytes as before"
-            );
-            return Err(refusal(source.path(), cause));
-        }
+        self.hold_versions_to_their_past(source, terms.programs)?;
         if text.len() > FILE_BYTES {
             self.warnings.push("the fleet file is over 1 MB, so copy it to each node".into());
         }
         self.charter = text;
+        Ok(())
+    }
+
+    /// Otherwise a plan's results would come from two programs, and nothing would flag that.
+    fn hold_versions_to_their_past(
+        &mut self,
+        source: &Source,
+        mut programs: BTreeMap<String, String>,
+    ) -> Result<(), Error> {
+        programs.extend(self.bundles.contents());
+        for (part, known, hashes) in [
+            ("program", &mut self.record.programs, programs),
+            ("command or environment", &mut self.record.commands, programs::commands(source)?),
+        ] {
+            let changed = record::note(known, &self.fleet, &hashes);
+            if let Some(name) = changed.iter().find(|it| !self.request.same_output.contains(it)) {
+                let cause = format!(
+                    "the {part} of kind {name} has changed and its version has not, or was used \
+                     before; raise the version, or add --same-output {name} if it gives the same \
+                     bytes as before"
+                );
+                return Err(refusal(source.path(), cause));
+            }
+        }
         Ok(())
     }
 

@@ -6,10 +6,11 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use corvid_core::fleet::Fleet;
+use corvid_core::ids::Hash;
 use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::charter::{Charter, Installed, Terms};
 use corvid_daemon::settings::Timestamp;
-use corvid_formats::{BUNDLE, Source};
+use corvid_formats::{BUNDLE, Source, parse_fleet};
 
 use crate::{Error, refusal};
 
@@ -65,6 +66,18 @@ pub fn gather(fleet: &Source, warnings: &mut Vec<String>) -> Result<Vec<Program>
         }
     }
     Ok(programs)
+}
+
+/// By kind, a hash of its command and environment, wherever the fleet file lies.
+pub fn commands(fleet: &Source) -> Result<BTreeMap<String, String>, Error> {
+    let mut hashes = BTreeMap::new();
+    for (name, kind) in parse_fleet(&Source::new("/fleet.toml", fleet.text()))?.kinds {
+        let variables = kind.environment.iter().map(|(key, value)| format!("{key}={value}\0"));
+        let words = kind.command.iter().flatten().map(|word| format!("\0{word}"));
+        let text: String = variables.chain(words).collect();
+        hashes.insert(name, Hash::of(text.as_bytes()).to_string());
+    }
+    Ok(hashes)
 }
 
 /// The authority's vouches for `fleet`: those for `kinds`, and those of `old` whose version stays.

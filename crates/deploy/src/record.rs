@@ -27,7 +27,25 @@ pub struct Record {
     pub certificates: BTreeMap<String, Certificates>,
     /// By kind and version, the hash of the program that was last signed. A version may come back.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub programs: BTreeMap<String, BTreeMap<String, String>>,
+    pub programs: Hashes,
+    /// The same for its command and environment.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub commands: Hashes,
+}
+
+type Hashes = BTreeMap<String, BTreeMap<String, String>>;
+
+/// Gives the kinds whose version had another hash.
+pub fn note(known: &mut Hashes, fleet: &Fleet, hashes: &BTreeMap<String, String>) -> Vec<String> {
+    let mut changed = Vec::new();
+    for (name, kind) in &fleet.kinds {
+        let Some(hash) = hashes.get(name) else { continue };
+        let versions = known.entry(name.clone()).or_default();
+        if versions.insert(kind.version.clone(), hash.clone()).is_some_and(|old| old != *hash) {
+            changed.push(name.clone());
+        }
+    }
+    changed
 }
 
 /// All that one node has been given.
@@ -51,22 +69,9 @@ impl Record {
             forecast: None,
             rehearsal: None,
             certificates: BTreeMap::new(),
-            programs: BTreeMap::new(),
+            programs: Hashes::new(),
+            commands: Hashes::new(),
         }
-    }
-
-    /// Gives the kinds whose version had another program.
-    pub fn note_programs(
-        &mut self,
-        fleet: &Fleet,
-        hashes: &BTreeMap<String, String>,
-    ) -> Vec<String> {
-        let changed = fleet.kinds.iter().filter_map(|(name, kind)| {
-            let hash = hashes.get(name)?;
-            let versions = self.programs.entry(name.clone()).or_default();
-            (versions.insert(kind.version.clone(), hash.clone())? != *hash).then(|| name.clone())
-        });
-        changed.collect()
     }
 
     pub fn update(&mut self, fleet: &Fleet, request: &Request) -> Result<(), String> {

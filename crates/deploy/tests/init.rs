@@ -370,7 +370,7 @@ fn a_copy_that_is_cut_anywhere_is_not_taken_for_an_unsigned_file() {
     let sign = |word| {
         let text = format!(
             "name='f'\nmax_drift_ppm=1\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
-            [kind.k]\ncommand=['{word}']"
+            [kind.k]\nversion='{word}'\ncommand=['{word}']"
         );
         init(&desk.file("fleet.toml", &text), &desk.dir(), &Request::default()).unwrap();
         fs::read_to_string(desk.settings("a").fleet).unwrap()

@@ -50,7 +50,8 @@ impl Node {
         );
         self.write("fleet.toml", &text);
         let installed = installed.iter().map(|kind| kind.to_string()).collect();
-        let request = Request { installed, ..Request::default() };
+        // The command may change at will, so that nothing but the vouches holds a program back.
+        let request = Request { installed, same_output: vec!["k".into()], ..Request::default() };
         init(&self.path("fleet.toml"), &self.path("out"), &request).unwrap();
     }
 
@@ -276,18 +277,58 @@ fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
 }
 
 #[test]
-fn a_bundled_version_keeps_its_command_and_environment() {
-    let node = Node(TempDir::new().unwrap());
-    fs::create_dir(node.path("app")).unwrap();
-    node.write("app/old", "1");
-    node.write("app/new", "2");
-    node.sign_kind("k={version='1',bundle=['./app'],command=['sh','{bundle}/app/old'],environment={GAIN='low'}}", &[]);
-    let signed = fs::read_to_string(node.path("fleet.toml")).unwrap();
-    for (from, to) in [("app/old", "app/new"), ("low", "high")] {
-        node.write("fleet.toml", &signed.replace(from, to));
-        let outcome = init(&node.path("fleet.toml"), &node.path("out"), &Request::default());
-        assert!(outcome.is_err_and(|it| it.to_string().contains("raise the version")), "{to}");
+fn a_version_keeps_its_command_and_environment() {
+    for keys in [
+        "bundle=['./app'],command=['sh','{bundle}/app/main','-a']",
+        "command=['./app/main','-a']",
+        "command=['../elsewhere','-a']",
+        "command=['sort','-a']",
+    ] {
+        let node = Node(TempDir::new().unwrap());
+        let kind = format!("k={{version='1',{keys},environment={{GAIN='low'}}}}");
+        for desk in ["app", "moved/app"] {
+            fs::create_dir_all(node.path(desk)).unwrap();
+            node.write(&format!("{desk}/main"), "1");
+        }
+        node.sign_kind(&kind, &[]);
+        let signed = fs::read_to_string(node.path("fleet.toml")).unwrap();
+        let sign = |text: &str| {
+            node.write("moved/fleet.toml", text);
+            init(&node.path("moved/fleet.toml"), &node.path("out"), &Request::default())
+        };
+        for between in ["version='1',suspendable=true", "version='2'"] {
+            sign(&signed.replace("version='1'", between)).unwrap();
+            for (from, to) in [("'-a'", "'-b'"), ("low", "high")] {
+                let refusal = sign(&signed.replace(from, to)).expect_err(keys);
+                assert!(refusal.to_string().contains("raise the version"), "{refusal}");
+            }
+        }
+        sign(&signed).unwrap();
+        node.sign_kind(&kind.replace("low", "high"), &[]);
+        sign(&signed.replace("low", "high")).expect("it was said to give the same output");
     }
-    node.write("fleet.toml", &signed);
-    init(&node.path("fleet.toml"), &node.path("out"), &Request::default()).unwrap();
+}
+
+#[test]
+fn a_folder_with_no_record_of_commands_goes_by_its_last_signed_file() {
+    let node = Node::at_version_1();
+    let record = fs::read_to_string(node.path("out/deployment.toml")).unwrap();
+    let mut record: toml::Table = record.parse().unwrap();
+    record.remove("commands");
+    node.write("out/deployment.toml", &record.to_string());
+    let signed = fs::read_to_string(node.path("fleet.toml")).unwrap();
+    node.write("fleet.toml", &signed.replace("script", "other"));
+    init(&node.path("fleet.toml"), &node.path("out"), &Request::default()).unwrap_err();
+}
+
+/// It passes for as long as its bug shows.
+#[test]
+fn known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind() {
+    let node = Node(TempDir::new().unwrap());
+    node.write("sh", "1");
+    node.write("script", "half");
+    node.sign(1);
+    assert!(node.runs_after_a_start(), "this is no longer a known issue");
+    node.write("script", "half and half");
+    assert!(!node.runs_after_a_start());
 }

@@ -48,7 +48,8 @@ pub struct Args {
     /// Give a node a new key, and revoke its old one.
     #[arg(long, value_name = "NODE")]
     rekey: Vec<String>,
-    /// Let this kind's program change under the same version, as it gives the same bytes as before.
+    /// Let this kind's program, command or environment change under the same version, as it gives
+    /// the same bytes as before.
     #[arg(long, value_name = "KIND")]
     same_output: Vec<String>,
     /// Vouch that every node already has this kind's program, at the version in the fleet file.
