@@ -58,7 +58,8 @@ impl Locker {
         let program = find_program(kind).and_then(|path| fs::metadata(path).ok());
         let stamps = program.map(|it| (it.len(), it.mtime(), it.mtime_nsec()));
         let inputs = Vec::from_iter(job.inputs.iter().map(|(name, extent)| (name, extent.blob)));
-        let program = (&job.kind, &kind.version, &kind.command, &kind.environment, stamps);
+        let program =
+            (kind.name(&job.kind), &kind.version, &kind.command, &kind.environment, stamps);
         let task = (job.task, &job.name, &job.args, inputs, &job.files, job.share.cores);
         let all = protocol::encode(&(program, kind.checks_writes, task)).expect("it is plain data");
         let key = blake3::hash(&all);

@@ -127,6 +127,8 @@ pub fn status_of(pid: Pid) -> Option<i32> {
 pub struct Stat {
     pub parent: Option<Pid>,
     pub is_asleep: bool,
+    /// By a signal, and not for a tracer.
+    pub is_stopped: bool,
     /// Whether it still runs its parent's program.
     pub is_fork: bool,
     pub ticks: u64,
@@ -151,6 +153,7 @@ impl Stat {
         Some(Self {
             parent: Pid::from_raw(field(4)? as i32),
             is_asleep: fields[0] == "S",
+            is_stopped: fields[0] == "T",
             is_fork: flags & libc::PF_FORKNOEXEC != 0,
             ticks: field(14)? + field(15)?,
             kernel_ticks: field(15)? + field(17)?,

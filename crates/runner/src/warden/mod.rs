@@ -383,6 +383,7 @@ impl Warden {
         }
         // An earlier pause does this run no harm.
         self.keeper.as_ref().map(Keeper::has_told_of_pause);
+        let mut steps = Steps::begin();
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {
@@ -395,7 +396,7 @@ impl Warden {
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
         drop(redirected);
-        let (held_up, mut steps) = (listener.is_some().then_some(Doubt::HeldUp), Steps::default());
+        let held_up = listener.is_some().then_some(Doubt::HeldUp);
         let watch = Watch {
             leader,
             printed,

@@ -35,8 +35,19 @@ pub struct Steps {
 }
 
 impl Steps {
+    /// Call it before the task starts.
+    pub fn begin() -> Self {
+        sys::take_stopped_child();
+        Self::default()
+    }
+
+    fn look_at_leader(&mut self, leader: Pid) {
+        self.were_paused |=
+            family::has_stopped(leader) || sys::take_stopped_child() == Some(leader);
+    }
+
     pub fn follow(&mut self, family: &[Process], leader: Pid) {
-        self.were_paused |= family::has_stopped(leader);
+        self.look_at_leader(leader);
         if self.follower.is_none() && family.len() > 1 {
             self.follower = start_follower().ok();
             self.may_be_killed |= self.follower.is_none();
@@ -51,7 +62,8 @@ impl Steps {
     }
 
     /// Brings what is known up to date, while the steps stay traced.
-    pub fn ask(&mut self) {
+    pub fn ask(&mut self, leader: Pid) {
+        self.look_at_leader(leader);
         let is_sent = self.send([QUESTION]);
         let Some((follower, socket)) = self.follower.as_mut().filter(|_| is_sent) else { return };
         family::wake(*follower);

@@ -234,6 +234,19 @@ pub fn child_signals() -> io::Result<OwnedFd> {
     }
 }
 
+/// Takes the pending `SIGCHLD`, and gives its child if that had stopped or gone on. Unlike a wait, it
+/// tells of that after the child's end too. Only the first such signal since the last call is kept.
+pub fn take_stopped_child() -> Option<Pid> {
+    // SAFETY: all three hold only numbers, and the call fills a value of this type.
+    unsafe {
+        let (mut set, mut info, at_once) = mem::zeroed();
+        libc::sigaddset(&raw mut set, libc::SIGCHLD);
+        check(libc::sigtimedwait(&raw const set, &raw mut info, &raw const at_once)).ok()?;
+        let is_pause = [libc::CLD_STOPPED, libc::CLD_CONTINUED].contains(&info.si_code);
+        is_pause.then(|| Pid::from_raw(info.si_pid())).flatten()
+    }
+}
+
 pub enum Trace {
     Begin,
     Interrupt,

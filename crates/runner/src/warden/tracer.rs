@@ -29,18 +29,20 @@ pub struct Tracer {
     /// The signals that each step has had from other processes of the task.
     from_task: HashMap<Pid, HashSet<i32>>,
     has_doubt: bool,
-    /// Whether an outsider has stopped a step.
+    /// Whether a step has stopped, and the task was not seen to stop it.
     pub saw_pause: bool,
 }
 
 impl Tracer {
     /// Only in a PID namespace of the task's own does an outsider have no id.
     pub fn trace(&mut self, step: Pid) {
-        if self.traced.contains(&step) || getppid() != Some(Pid::INIT) {
+        if self.traced.contains(&step) {
             return;
         }
-        let Some(before) = Stat::of(step).filter(bears_tracing) else { return };
-        if !sys::trace(step, Trace::Begin) {
+        let Some(before) = Stat::of(step) else { return };
+        self.saw_pause |= before.is_stopped;
+        let is_traceable = getppid() == Some(Pid::INIT) && bears_tracing(&before);
+        if !is_traceable || !sys::trace(step, Trace::Begin) {
             return;
         }
         // It may have loaded another program just before.
@@ -78,7 +80,10 @@ impl Tracer {
                     self.note(step, signal);
                     Trace::Deliver(signal)
                 }
-                libc::PTRACE_EVENT_STOP if signal != SIGTRAP => Trace::LeaveStopped,
+                libc::PTRACE_EVENT_STOP if signal != SIGTRAP => {
+                    self.saw_pause |= !self.came_from_task(step, signal);
+                    Trace::LeaveStopped
+                }
                 libc::PTRACE_EVENT_STOP if self.traced.contains(&step) => Trace::Deliver(0),
                 _ => {
                     self.traced.remove(&step);
@@ -93,7 +98,10 @@ impl Tracer {
         match sys::sender_of_signal(step).map(Pid::from_raw) {
             Some(None) if STOPS.contains(&signal) => self.saw_pause = true,
             Some(None) if signal != SIGCONT => self.has_doubt = true,
-            _ if HARMLESS.contains(&signal) => return,
+            _ if HARMLESS.contains(&signal) => {
+                self.from_task.entry(step).or_default().insert(signal);
+                return;
+            }
             // One that signals itself may be passing on what another of its threads was sent.
             Some(Some(sender)) if sender != step => {
                 self.from_task.entry(step).or_default().insert(signal);

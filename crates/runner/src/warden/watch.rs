@@ -226,7 +226,7 @@ impl Watch<'_, '_> {
 
     /// Waits for the helpers' word, so that the answer covers all that the task has done so far.
     fn ask_about_pauses(&mut self) -> Result<(), Fault> {
-        self.steps.ask();
+        self.steps.ask(self.leader);
         self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))
     }
 

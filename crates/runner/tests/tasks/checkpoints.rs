@@ -74,6 +74,15 @@ pub async fn another_version_or_input_begins_afresh() {
     assert_eq!(text(rig.run(&kind, &FRAME).await), "whole\n");
 }
 
+pub async fn one_is_resumed_after_its_kind_has_got_a_later_version() {
+    let mut rig = Rig::new();
+    let kind = Kind { version: "1".into(), ..long(&rig) };
+    shut_down_midway(&mut rig, &kind, "task").await;
+    let mut job = job("task", &FRAME);
+    job.kind += "@1";
+    assert_eq!(text(rig.run_job(&job, &kind, &FRAME).await), "whole\n");
+}
+
 pub async fn a_damaged_one_is_not_resumed() {
     let rot = |bytes: &mut Vec<u8>| {
         let at = bytes.windows(5).position(|it| it == b"whole").unwrap();

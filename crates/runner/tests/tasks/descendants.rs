@@ -91,8 +91,8 @@ pub async fn none_survives_the_warden() {
     assert_slot_is_free(&rig).await;
 }
 
-pub async fn none_survives_warden_and_keeper_together() {
-    let (rig, script) = (Rig::new(), lingering());
+pub async fn run_and_kill_warden_and_keeper(rig: &Rig) {
+    let script = lingering();
     let strike = async {
         brood_is_up(rig.root.path()).await;
         let warden = warden_under(rig.root.path());
@@ -103,6 +103,11 @@ pub async fn none_survives_warden_and_keeper_together() {
         }
     };
     tokio::join!(rig.sh(&script), strike);
+}
+
+pub async fn none_survives_warden_and_keeper_together() {
+    let rig = Rig::new();
+    run_and_kill_warden_and_keeper(&rig).await;
     until("all are gone", || processes_under(rig.root.path()).is_empty()).await;
 }
 

@@ -17,7 +17,7 @@ use crate::rig::{
 };
 
 /// Plays that role on a disk of so many MiB.
-fn on_a_small_disk(role: &str, size: u32) {
+pub fn on_a_small_disk(role: &str, size: u32) {
     play(role, &format!("mount -t tmpfs -o size={size}m,nr_inodes=1m tmpfs $1"));
 }
 
@@ -276,7 +276,7 @@ pub async fn traffic(rig: &Rig) {
 }
 
 /// Writes a petabyte to `/dev/null`, and may keep more than any disk holds.
-fn sender() -> Kind {
+pub fn sender() -> Kind {
     let code = "import mmap, os
 null, block = os.open('/dev/null', os.O_WRONLY), mmap.mmap(-1, 1 << 30)
 for _ in range(1 << 20): os.write(null, block)

@@ -1,6 +1,14 @@
 //! Bugs that are open. Each test passes for as long as its bug shows.
 
-use crate::rig::{Rig, kind, text};
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::descendants::{pid, run_and_kill_warden_and_keeper};
+use crate::disks::{on_a_small_disk, sender};
+use crate::pauses::{let_the_script_end, pause, with_unfound_step};
+use crate::rig::{Rig, is_given_up, is_named, kind, processes_under, sure, text, until};
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
 pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
@@ -13,4 +21,36 @@ print(opened, ctypes.get_errno(), file=out)";
     let open = Rig::with(|_, settings| settings.sandbox = false);
     let output = text(open.run(&kind(&["python3", "-c", code]), &[]).await);
     assert_eq!(output, "-1 4\n", "this is no longer a known issue");
+}
+
+pub async fn a_step_that_no_check_finds_is_ended_or_paused_unseen() {
+    let ended = with_unfound_step(async |rig, step| {
+        kill_process(pid(step), Signal::TERM).unwrap();
+        let_the_script_end(rig).await;
+    });
+    assert_eq!(sure(ended.await), b"last\n", "this is no longer a known issue");
+    let paused = with_unfound_step(async |_, step| pause(step, Duration::ZERO).await);
+    assert_eq!(sure(paused.await), b"step\nlast\n", "this is no longer a known issue");
+}
+
+pub async fn without_the_sandbox_descendants_survive_warden_and_keeper_together() {
+    let rig = Rig::with(|_, settings| settings.sandbox = false);
+    run_and_kill_warden_and_keeper(&rig).await;
+    // The first process dies with its parent, and the follower with its socket.
+    let left = || processes_under(rig.root.path());
+    until("only the brood is left", || left().len() <= 3).await;
+    let sleepers = Vec::from_iter(left().into_iter().filter(|it| is_named(it, "sleep")));
+    for sleeper in &sleepers {
+        kill_process(pid(sleeper), Signal::KILL).unwrap();
+    }
+    assert_eq!(sleepers.len(), 3, "this is no longer a known issue");
+}
+
+pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {
+    on_a_small_disk("traffic-on-disk", 64);
+}
+
+pub async fn traffic_on_disk(disk: &Path) {
+    let outcome = Rig::on_disk(disk).run(&sender(), &[]).await;
+    assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }

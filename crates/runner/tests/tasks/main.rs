@@ -56,6 +56,7 @@ fn intercept() -> Option<ExitCode> {
             "out-of-inodes" => disks::out_of_inodes(&rig, &folder).await,
             "uncounted" => disks::uncounted(&folder).await,
             "traffic" => disks::traffic(&rig).await,
+            "traffic-on-disk" => known_issues::traffic_on_disk(&folder).await,
             "no-namespace" => doubts::no_namespace(&rig).await,
             "limited" => doubts::under_limits(&folder).await,
             "briefly-out-of-inodes" => disks::briefly_out_of_inodes(&folder).await,
@@ -77,6 +78,7 @@ fn main() -> ExitCode {
         checkpoints: [
             only_what_was_declared_is_resumed_and_only_once,
             another_version_or_input_begins_afresh,
+            one_is_resumed_after_its_kind_has_got_a_later_version,
             a_damaged_one_is_not_resumed,
             a_run_is_unsure_if_one_that_it_goes_on_from_was,
             the_oldest_makes_way,
@@ -135,6 +137,9 @@ fn main() -> ExitCode {
         ],
         pauses: [
             a_run_that_somebody_else_pauses_gives_no_result,
+            a_pause_of_an_untraced_step_gives_no_result,
+            a_pause_that_began_before_a_check_found_its_step_gives_no_result,
+            a_pause_of_the_first_process_after_the_last_check_gives_no_result,
             a_run_during_which_the_clock_leaps_gives_no_result,
             a_suspendable_run_that_somebody_else_pauses_stays_sure,
             a_pause_between_two_runs_costs_neither,
@@ -142,6 +147,9 @@ fn main() -> ExitCode {
         ],
         known_issues: [
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
+            a_step_that_no_check_finds_is_ended_or_paused_unseen,
+            without_the_sandbox_descendants_survive_warden_and_keeper_together,
+            on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk,
         ],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,

@@ -32,10 +32,14 @@ fn find(root: &Path, name: &str) -> PathBuf {
     Path::new("/proc").join(status.lines().find_map(|it| it.strip_prefix("PPid:\t")).unwrap())
 }
 
-async fn pause(process: &Path, least: Duration) {
+async fn stop(process: &Path) {
     kill_process(pid(process), Signal::STOP).unwrap();
     let state = || fs::read_to_string(process.join("stat")).map(|it| it.to_lowercase());
     until("it has stopped", || state().map_or(true, |it| it.contains(") t "))).await;
+}
+
+pub async fn pause(process: &Path, least: Duration) {
+    stop(process).await;
     let since = Instant::now();
     until("the pause is over", || since.elapsed() >= least).await;
     // Its run may have been given up already.
@@ -61,6 +65,68 @@ pub async fn a_run_that_somebody_else_pauses_gives_no_result() {
         let outcome = run_and_pause(name, Duration::from_secs(seconds), careful).await;
         assert!(is_given_up(&outcome), "{name}: {outcome:?}");
     }
+}
+
+pub async fn a_pause_of_an_untraced_step_gives_no_result() {
+    let rig = Rig::with(|_, settings| settings.sandbox = false);
+    let (root, go) = (rig.root.path(), rig.path("go"));
+    let outsider = async {
+        let warden = warden_of_waiting_task(root).await;
+        stop(&until_found(root, "perl").await).await;
+        patrols_pass(&warden, root).await;
+        fs::write(&go, "").unwrap();
+    };
+    let program = Kind { checks_writes: true, ..waiting(&go, false) };
+    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), outsider);
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+async fn until_found(root: &Path, name: &str) -> PathBuf {
+    until(name, || processes_under(root).iter().any(|it| is_named(it, name))).await;
+    find(root, name)
+}
+
+/// Runs a script of one step, which prints `step` once `go` exists. The step begins while the checks
+/// are held off, and they go on after `meanwhile`, which gets the rig and the step.
+pub async fn with_unfound_step(meanwhile: impl AsyncFnOnce(&Rig, &Path)) -> Outcome {
+    let rig = Rig::new();
+    let (root, begin, go) = (rig.root.path(), rig.path("begin"), rig.path("go"));
+    let step = format!("select(undef, undef, undef, 0.01) until -e {go:?}; print \"step\\n\"");
+    let program = bash(&format!("{}; perl -e '{step}'; echo last", awaiting(&begin)));
+    let outsider = async {
+        let warden = warden_of_waiting_task(root).await;
+        stop(&warden).await;
+        fs::write(&begin, "").unwrap();
+        let step = until_found(root, "perl").await;
+        meanwhile(&rig, &step).await;
+        kill_process(pid(&warden), Signal::CONT).unwrap();
+        patrols_pass(&warden, root).await;
+        fs::write(&go, "").unwrap();
+        if processes_under(root).contains(&step) {
+            let _ = kill_process(pid(&step), Signal::CONT);
+        }
+    };
+    tokio::join!(rig.run(&program, &[]), outsider).0
+}
+
+pub async fn let_the_script_end(rig: &Rig) {
+    fs::write(rig.path("go"), "").unwrap();
+    let runs = || processes_under(rig.root.path()).iter().any(|it| is_named(it, "bash"));
+    until("the script has ended", || !runs()).await;
+}
+
+pub async fn a_pause_that_began_before_a_check_found_its_step_gives_no_result() {
+    let outcome = with_unfound_step(async |_, step| stop(step).await).await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+pub async fn a_pause_of_the_first_process_after_the_last_check_gives_no_result() {
+    let outcome = with_unfound_step(async |rig, _| {
+        pause(&find(rig.root.path(), "bash"), Duration::ZERO).await;
+        let_the_script_end(rig).await;
+    });
+    let outcome = outcome.await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
 pub async fn a_run_during_which_the_clock_leaps_gives_no_result() {
