@@ -105,6 +105,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Tiny tasks](decisions/tiny-tasks.md)
 - [Transport, discovery and link rates](decisions/transport.md)
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
+- [What a check cannot see](decisions/what-a-check-cannot-see.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
 - [What a slot is worth to the rest of the fleet](decisions/scarcity.md)
 - [What the API answers, and what it declines to](decisions/api-answers.md)

@@ -18,4 +18,7 @@ The vouch lists the paths that had no file, so that a restart is no second first
 Nothing on the node tells it from a whole file. A script that is cut after a line is itself a script. One operator installs it on purpose, and another's copy
 of the longer one is cut there: both nodes hold the same bytes and hear the same commands. Any rule that runs the first runs the second. Only a signed hash tells them apart, which `init` gives to the programs that it copies.
 
-**Test.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs.
+Two more rules were argued later. `init` could sign the hash of the file at that path on its own machine, or nodes could compare theirs. Both refuse a fleet whose
+machines have different builds, which is what an absolute path is for. A bundle now gives a signed hash to a program of any size.
+
+**Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs. `known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind` shows what is left.

@@ -8,22 +8,12 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
-| A script goes on, and its output is accepted, after [a signal has ended a step](../decisions/who-sent-the-signal.md#what-is-left) in its first 100 ms | Read |
-| A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
-| Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
-| A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
-| A streamed put [clears up to twice its size](../decisions/puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | `wait` [goes on](../decisions/saying-that-raw-data-is-lost.md) for a task whose raw input went with a destroyed node. `why` says that it may be lost | Read |
-| A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
-| A task that is throttled in every start of its node [never ends there](../decisions/pausing-a-run.md#what-is-left), unless it is `suspendable` or keeps checkpoints | Read |
 | A peer's `why` said that a task was running, some seconds after its holder's slot-hours had stopped it | Seen once |
-| A run stays sure after [a pause that the warden cannot see](../decisions/pausing-a-run.md#what-is-left), as of one untraced step. That may cut a blocked write short | Read |
-| For a kind with no bundle, `init` takes a changed `command` or `environment` under a version that was [signed before](../decisions/bundles.md), and open tasks then give other bytes | Seen |
 | `--latest` misses a [replaced input](../decisions/revisions.md#what-a-model-found-in-testing) that is more than 8 plans upstream | Read |
 | A `NaN` in any field of a [finding](../decisions/gates.md), as Python writes it, fails the task as not JSON | Seen |
 | `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |
 | Each run looks at every file of its [bundle](../decisions/bundles.md). With 15,000 files, 100 tiny tasks took 4 to 6 s in a debug build, and 0.6 s without that | Seen |
-| A task begins afresh if its [bundle](../decisions/bundles.md) gets a new version after its last checkpoint, whose key has the kind as `NAME` and then `NAME@VERSION` | Seen |
 | The audit says that a release took pinned last copies from keepers that had room. The pin was in the post, and both landers had just reported under 1 MB of room for guests, and were taking packs from four rovers. The audit counts only one arriving pack, so this is probably [a full keeper's deletion](../decisions/sweeps.md). The bytes were not added up | Seed 3002000112. In 2001101363 too, the last copy went as a lander began two fetches. 2001101189 and 2301000360 say the same, and were not traced |
 | A full lander takes the same copy token again and again, for hours | Seed 3002000112 |
 | In a fleet with letters, a panel has no sound term after the calm. It was not traced | Seeds 3001100003, 3001100542 and 3001100614 |

@@ -16,4 +16,4 @@ gives out the same process ids. Of two programs that named an abstract socket by
 [meets that](https://github.com/HALFpipe/HALFpipe/issues/266). Each slot would need a network namespace too. Not every machine allows these, and `/proc`
 would have to be mounted anew. I judged that riskier to sound tasks than this bug, which loses no data, and did not build it.
 
-**Test.** `known_issues::descendants_survive_if_warden_and_keeper_are_killed_together` in `crates/runner/tests/tasks` passes for as long as it shows.
+**Test.** `known_issues::without_the_sandbox_descendants_survive_warden_and_keeper_together` in `crates/runner/tests/tasks` passes for as long as it shows.

@@ -36,5 +36,11 @@ and would have done so at each start, before its driver had read them.
 
 The earlier versions' tables were first signed as TOML. The signed lines leave out blank ones, which would have changed a script of several lines.
 
+`init` compared only the bytes of a version's program, so open tasks gave other results after an edit of `command` or `environment`. The first fix mixed those
+into the bundle's hash, and so missed every other kind. `deployment.toml` now has their hash for each version of each kind. It is taken as if the fleet file lay in `/`,
+since the parser makes `./program` absolute, and a moved folder would look like a change.
+
+A checkpoint's key had the kind's key among the fleet's kinds, which turns from `NAME` into `NAME@VERSION` with the next version. So a rollout made every long task begin afresh.
+
 At first a node checked an unpacked bundle only when it started. A model that tested it edited a file under the running node, and the results were
 accepted as that version's. Now the times of all its files are compared before and after each run. What that costs a large bundle was not measured.

@@ -87,6 +87,8 @@ It may now run again if any is unsure. Its repeated result counts if every sure 
 
 ## What is left
 
+[What a check cannot see](what-a-check-cannot-see.md) closes most of the second item. The third is a limit that the manual states.
+
 - An update of the system's folders between two runs is not seen, unless they are named in `readable`.
 - An outside `SIGSTOP` of only an untraced step goes unseen, and so does one of only the first process after the last check.
   So does a hypervisor's pause of under 5 s, or one that falls within a check.

@@ -35,6 +35,8 @@ A step that a check finds while it starts up is not traced until the next, which
 
 ## What is left
 
+[What a check cannot see](what-a-check-cannot-see.md) has more options for the second item, and a test.
+
 - **`SIGKILL`.** The kernel keeps no sender for it, and tells no tracer. A program that kills its helpers so, as Python's `subprocess.run(timeout=...)` does, runs twice.
 - **A step's first 100 ms.** A process that was born and reaped between two checks leaves a node without privileges nothing but its processor time. Process accounting
   needs root. The kernel's process events go only to the machine's first namespaces, name no sender, and would wake the node for every fork on the machine.
