@@ -2,6 +2,7 @@
 
 mod cells;
 mod folds;
+mod guards;
 mod runs;
 mod stops;
 

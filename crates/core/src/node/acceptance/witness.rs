@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
-use crate::ledger::BatchId;
 use crate::ledger::findings::Findings;
 use crate::ledger::late::Timing;
-use crate::ledger::task::{TaskCell, is_result};
+use crate::ledger::task::{Motion, TaskCell, is_result};
 use crate::ledger::voting::Voter;
+use crate::ledger::{BatchId, guards};
 use crate::node::access::AcceptanceMut;
 use crate::node::inspect::{Case, Chances, DeadEnd};
 use crate::node::plans::{Known, due};
@@ -94,6 +94,7 @@ impl AcceptanceMut<'_> {
             }
             for (tasks, finding) in findings.pieces(plan, tasks) {
                 if let Some(run) = terms.opened().and_then(|term| cell.verdict(term, finding)) {
+                    guards::assert_is_carried(cell, terms, Motion::Accept(run));
                     notices.push(Notice::Accepted { plan, tasks: tasks.clone(), run });
                     for (tasks, block) in known.plan.by_block(tasks) {
                         let is_late = due(&known.header, block, Some(cell)) < now;
@@ -105,6 +106,7 @@ impl AcceptanceMut<'_> {
                 if let Some(fact) =
                     terms.opened().and_then(|it| cell.verdict_of_failure(it, finding))
                 {
+                    guards::assert_is_carried(cell, terms, Motion::GiveUp(cell.round().number()));
                     facts.push((tasks, fact));
                     continue;
                 }
@@ -135,6 +137,7 @@ impl AcceptanceMut<'_> {
                         }
                     };
                     let Some(vote) = vote else { continue };
+                    guards::assert_may_vote(cell, terms, self.cx.start, vote);
                     let fact = TaskCell { votes: [vote].into(), ..TaskCell::default() };
                     match facts.last_mut() {
                         Some((last, same)) if last.end == tasks.start && *same == fact => {

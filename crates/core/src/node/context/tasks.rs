@@ -5,13 +5,13 @@ use std::ops::Range;
 use super::Context;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::{Lease, Notice};
+use crate::ledger::guards;
 use crate::ledger::sites::Site;
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::pack::Lineage;
 use crate::plan::Block;
-use crate::time::Millis;
-use crate::time::SECOND;
+use crate::time::{Millis, SECOND};
 
 /// A task may fail on this many nodes before it is given up on.
 const ATTEMPTS: usize = 3;
@@ -73,8 +73,12 @@ impl Context {
         if self.is_retired(to) {
             return;
         }
-        let (clocks, now) = (&self.clocks, self.now);
-        self.ledger.apply(plan, tasks, |_, cell| clocks.hand_off(cell, to, now));
+        let (clocks, now, me) = (&self.clocks, self.now, self.me);
+        self.ledger.apply(plan, tasks, |_, cell| {
+            let fact = clocks.hand_off(cell, to, now)?;
+            guards::assert_may_hand_off(cell, &fact, me);
+            Some(fact)
+        });
     }
 
     pub fn tokens_follow_data_here(&self) -> bool {

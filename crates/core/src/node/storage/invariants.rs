@@ -24,6 +24,10 @@ impl Storage {
         if let Some(peer) = self.incoming.values().filter_map(|it| it.from).find(is_unlinked) {
             return Err(format!("is fetching from {peer:?}, to which it has no link"));
         }
+        // Giving up the fetch would delete the whole pack's bytes.
+        if let Some(pack) = self.incoming.keys().find(|&&pack| self.shelf.has(pack)) {
+            return Err(format!("is fetching pack {pack}, which it has"));
+        }
         self.releases.reclaimable.check_invariants()?;
         for (_, pack) in self.releases.reclaimable.packs() {
             let is_spare = self.shelf.in_memory(pack).is_some_and(|it| it.spare || it.stranded);

@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
-use crate::ledger::BatchId;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::sites::Sites;
 use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::ledger::{BatchId, guards};
 use crate::node::access::WorkMut;
 use crate::node::plans::{Inputs, Known, LOT_TASKS};
 use crate::plan::Block;
@@ -126,6 +126,7 @@ impl WorkMut<'_> {
         let mut claimed = Vec::new();
         self.cx.ledger.apply(plan, tasks, |tasks, cell| {
             let fact = clocks.claim(cell, lease, now)?;
+            guards::assert_may_claim(cell, &fact, clocks, now);
             claimed.push(Notice::Leased { plan, tasks, epoch: fact.epoch(), holder, lease, now });
             Some(fact)
         });
