@@ -17,7 +17,7 @@ use corvid_core::time::{Millis, SECOND};
 use corvid_core::vault::NoVault;
 use corvid_daemon::{PlanPreview, Settings};
 use corvid_formats::values::{parse_duration, parse_rate, show_duration, show_size};
-use corvid_formats::{TraceOptions, read_fleet, read_plan, read_trace};
+use corvid_formats::{Source, TraceOptions, parse_compact_plan, read_fleet, read_trace};
 use serde::Serialize;
 use serde_json::json;
 
@@ -135,7 +135,7 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
             bail!("name the fleet with --fleet FILE, or a node's folder in CORVID_NODE")
         }
     };
-    let plan = Arc::new(read_plan(&args.plan, &fleet)?);
+    let plan = Arc::new(parse_compact_plan(&Source::read(&args.plan)?, &fleet)?);
     let mut warnings = Vec::new();
     let mut route = None;
     if let (Some(path), Some(from)) = (&args.forecast, &args.from) {
@@ -143,7 +143,7 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         let options = TraceOptions { default_rate_bps: args.default_rate, ..Default::default() };
         let trace = read_trace(path, &fleet, &options)?;
         warnings = trace.warnings();
-        let unhinted = plan.def().blocks.iter().all(|block| block.near.is_none());
+        let unhinted = plan.blocks().iter().all(|block| plan.near(block.tasks.start).is_none());
         warnings
             .extend(unhinted.then(|| "no task has a `near` hint, so no path was checked".into()));
         route = Some((Forecast { contacts: trace.contacts }, home));
@@ -236,8 +236,10 @@ fn when_idle(
 impl Late {
     fn new(plan: &Plan, doomed: &Doomed) -> Self {
         let task = doomed.first_task;
+        // Rows that are alike have become one block, which has no pattern.
+        let pattern = plan.def().blocks.get(plan.block_index(task)).map(|it| it.name.clone());
         Self {
-            block: plan.def().blocks[plan.block_index(task)].name.clone(),
+            block: pattern.unwrap_or_else(|| plan.name(plan.block(task).tasks.start)),
             tasks: doomed.count,
             reason: doomed.obstacle,
             first_task: plan.name(task),
