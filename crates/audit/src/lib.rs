@@ -16,7 +16,7 @@ mod deliveries;
 pub mod evidence;
 pub mod failures;
 mod findings;
-pub mod gates;
+mod gates;
 mod homes;
 pub mod journeys;
 mod lateness;

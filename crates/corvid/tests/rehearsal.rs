@@ -103,6 +103,33 @@ fn one_task(scratch: &TempDir, contacts: &str, runtime: &str, rest: &str) -> Com
     run(Path::new("scenario.toml"), scratch)
 }
 
+#[test]
+fn findings_are_drawn_for_synthetic_results() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let contacts = (1..=3).map(|k| format!("0,1200,rover-1,lander-{k},1000000\n"));
+    let mut run = one_task(
+        &scratch,
+        &String::from_iter(contacts),
+        "1s",
+        "duration = '20m'\ntime_scale = 100",
+    );
+    let path = scratch.path().join("plan.toml");
+    let mut plan = fs::read_to_string(&path).unwrap();
+    let block = plan.replace("name = 'p'", "");
+    for (name, above) in [("open", -1), ("closed", 1)] {
+        plan += &block.replace("only", name);
+        plan += &format!("\nwhen = {{ input = 'only', field = 'score', above = {above} }}");
+        plan += "\npriority = { input = 'only//p.json', field = 'p' }";
+    }
+    fs::write(path, plan).unwrap();
+    let output = run.output().unwrap();
+    assert!(output.status.success(), "{}", printed(&output));
+    let report = fs::read(scratch.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    // The empty result has no answer to recompute.
+    assert_eq!([&report["accepted"], &report["answers_recomputed"]], [3, 2], "{report:#}");
+}
+
 /// The promises allow for one lost disk at a time, so two at once must show in the audit.
 #[test]
 fn losing_both_copies_of_a_saved_item_exits_1() {

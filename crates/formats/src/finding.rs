@@ -1,12 +1,46 @@
 //! Reading a finding out of a JSON result.
 
+pub mod drawn;
+
 use corvid_core::plan::{Gate, MAX_PRIORITY, Rating, Test};
 use serde_json::Value;
 
 /// How much of a value of the wrong type a reason quotes.
 const QUOTED_BYTES: usize = 60;
 
+/// What Python writes for the numbers that JSON lacks.
+const NOT_FINITE: [&[u8]; 3] = [b"NaN", b"Infinity", b"-Infinity"];
+
 fn find(json: &[u8], field: &str) -> Result<Value, String> {
+    if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = json {
+        return Err("begins with the byte-order mark of UTF-16; write it as UTF-8".into());
+    }
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+    find_strictly(json, field).or_else(|_| {
+        // The field is itself not finite if it changes with the digit.
+        let [one, other] = [b'0', b'1'].map(|digit| find_strictly(&finite(json, digit), field));
+        if one == other { one } else { Err(format!("has NaN or Infinity in its field {field:?}")) }
+    })
+}
+
+/// Puts the digit in place of each number that is not finite. All else keeps its line and column.
+fn finite(json: &[u8], digit: u8) -> Vec<u8> {
+    let (mut json, mut at, mut in_string) = (json.to_vec(), 0, false);
+    while at < json.len() {
+        if json[at] == b'"' {
+            in_string = !in_string;
+        } else if in_string {
+            at += usize::from(json[at] == b'\\');
+        } else if let Some(word) = NOT_FINITE.iter().find(|word| json[at..].starts_with(word)) {
+            json[at..at + word.len()].fill(b' ');
+            json[at + 1] = digit;
+        }
+        at += 1;
+    }
+    json
+}
+
+fn find_strictly(json: &[u8], field: &str) -> Result<Value, String> {
     let mut value: Value =
         serde_json::from_slice(json).map_err(|error| format!("is not JSON: {error}"))?;
     for step in field.split('.') {

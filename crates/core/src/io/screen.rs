@@ -13,6 +13,8 @@ pub struct Finding {
     pub extent: Extent,
     /// The file to read, if the dataset is a folder.
     pub file: Option<String>,
+    /// A synthetic kind made it, or it is raw data that one reads. If it has no such field, one is drawn.
+    pub is_synthetic: bool,
 }
 
 /// Unless the job passes this, no program starts, and each output is [`EMPTY_RESULT`](crate::pack::EMPTY_RESULT).

@@ -3,11 +3,12 @@
 use std::io::{self, Read};
 use std::path::Path;
 
+use corvid_core::ids::Hash;
 use corvid_core::io::Job;
 use corvid_core::io::screen::{Finding, Missing, Question, Screen};
 use corvid_core::pack::Extent;
 use corvid_core::plan::{INTO_FOLDER, MAX_FINDING_BYTES};
-use corvid_formats::finding::{is_open, priority};
+use corvid_formats::finding::{drawn, is_open, priority};
 use corvid_store::{Reader, Store};
 
 use super::JobError;
@@ -41,14 +42,20 @@ pub fn screen(store: &Store, mut job: Job) -> Result<Verdict, JobError> {
         }
     }
     if let Some((finding, gate)) = gate {
-        match consult(store, &finding, |json| is_open(&gate, json))? {
+        match consult(
+            store,
+            &finding,
+            |json| is_open(&gate, json),
+            |hash| drawn::is_open(&gate, hash),
+        )? {
             Ok(true) => {}
             Ok(false) => return Ok(Verdict::Empty),
             Err(cause) => return Ok(Verdict::Failed(format!("`when` cannot be settled: {cause}"))),
         }
     }
     if let Some((finding, rating)) = rating
-        && let Err(cause) = consult(store, &finding, |json| priority(&rating, json))?
+        && let Err(cause) =
+            consult(store, &finding, |json| priority(&rating, json), |_| rating.least)?
     {
         return Ok(Verdict::Failed(format!("`priority` cannot be settled: {cause}")));
     }
@@ -66,14 +73,17 @@ pub fn screen(store: &Store, mut job: Job) -> Result<Verdict, JobError> {
 }
 
 pub fn rate(store: &Store, Question { finding, rating, .. }: &Question) -> Option<u8> {
-    consult(store, finding, |json| priority(rating, json)).ok()?.ok()
+    consult(store, finding, |json| priority(rating, json), |hash| drawn::priority(rating, hash))
+        .ok()?
+        .ok()
 }
 
 /// The outer error is this node's fault, and the inner one the finding's.
 fn consult<T>(
     store: &Store,
-    Finding { name, extent, file }: &Finding,
+    Finding { name, extent, file, is_synthetic }: &Finding,
     understand: impl Fn(&[u8]) -> Result<T, String>,
+    draw: impl Fn(Hash) -> T,
 ) -> Result<Result<T, String>, JobError> {
     let mut json = Head::default();
     let is_there = match (file, extent.blob.tree) {
@@ -82,6 +92,9 @@ fn consult<T>(
         }
         (None, false) => {
             io::copy(&mut store.read(*extent)?.take(MAX_FINDING_BYTES + 1), &mut json)?;
+            if *is_synthetic {
+                return Ok(Ok(understand(&json.0).unwrap_or_else(|_| draw(extent.blob.hash))));
+            }
             true
         }
         (None, true) => {
@@ -89,6 +102,7 @@ fn consult<T>(
                 "{name} is a folder; name a file in it, as {name}{INTO_FOLDER}PATH"
             )));
         }
+        (Some(_), false) if *is_synthetic => return Ok(Ok(draw(extent.blob.hash))),
         (Some(_), false) => return Ok(Err(format!("{name} is not a folder"))),
     };
     let answer = match json.0.len() as u64 {

@@ -20,7 +20,11 @@ fn a_gate_reads_its_field_or_says_why_it_cannot() {
         ("is = 9007199254740993", r#"{"a": [{"b": 9007199254740992}]}"#, Ok(false)),
         ("above = 0", r#"{"a": [{"b": "1"}]}"#, Err("which is not a number")),
         ("above = 0", r#"{"a": []}"#, Err("has no field \"a.0.b\"")),
-        ("above = 0", r#"{"a": NaN}"#, Err("is not JSON")),
+        ("above = 0", r#"{"a": nan}"#, Err("is not JSON")),
+        ("above = 0", r#"{"a": [{"b": NaN}]}"#, Err("has NaN or Infinity in its field")),
+        ("above = 0", r#"{"z\"": [NaN,-Infinity], "a": [{"b": 1, "c": Infinity}]}"#, Ok(true)),
+        ("is = 'NaN'", r#"{"z": NaN, "a": [{"b": "NaN"}]}"#, Ok(true)),
+        ("above = 0", "\u{feff}{\"a\": [{\"b\": 1}]}", Ok(true)),
     ] {
         let plan = map("", &format!("when = {{ input = 's', field = 'a.0.b', {test} }}")).unwrap();
         match (is_open(plan.block(0).gate().unwrap(), json.as_bytes()), expected) {

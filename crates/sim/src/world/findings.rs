@@ -1,9 +1,9 @@
 //! Reading findings for a node. They follow from their dataset's hash.
 
-use corvid_audit::gates::{has_file, is_open, priority};
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::screen::{Finding, Missing, Question};
 use corvid_core::io::{Event, Job};
+use corvid_formats::finding::drawn::{has_file, is_open, priority};
 
 use super::World;
 use super::process::Stimulus;

@@ -1,11 +1,11 @@
 //! Tasks that depend on a finding.
 
 use corvid_audit::evidence::Evidence;
-use corvid_audit::gates::{is_open, priority};
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::pack::Blob;
 use corvid_core::policy::Limit;
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::finding::drawn::{is_open, priority};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 

@@ -17,7 +17,6 @@ use self::outputs::Made;
 pub use self::power::Curfew;
 use self::power::Meter;
 use self::starting::Waiting;
-use super::findings::screened;
 use super::lost_runs::must_run_alone;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
@@ -310,7 +309,7 @@ impl WorkMut<'_> {
             after_sync,
             screen: None,
         };
-        self.cx.effect(Effect::Run(self.for_all_outputs(screened(job, block))));
+        self.cx.effect(Effect::Run(self.for_all_outputs(self.screened(job, block))));
         Some(())
     }
 

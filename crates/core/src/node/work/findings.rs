@@ -35,7 +35,7 @@ pub fn awaits_rating(block: &Block, cell: &TaskCell) -> bool {
 }
 
 /// Takes the findings and the empty results out of a job's inputs.
-pub fn screened(mut job: Job, block: &Block) -> Job {
+fn screened(mut job: Job, block: &Block, is_synthetic: impl Fn(&str) -> bool) -> Job {
     let has_empty = job.inputs.iter().any(|(_, extent)| extent.blob.is_empty_result());
     if !has_empty && block.shown_inputs() == block.input_count && !block.is_optional() {
         return job;
@@ -44,7 +44,12 @@ pub fn screened(mut job: Job, block: &Block) -> Job {
     let mut take_last = || {
         let (name, extent) = job.inputs.pop()?;
         is_empty |= extent.blob.is_empty_result();
-        Some(Finding { name, extent, file: job.files.remove(&job.inputs.len()) })
+        Some(Finding {
+            is_synthetic: is_synthetic(&name),
+            name,
+            extent,
+            file: job.files.remove(&job.inputs.len()),
+        })
     };
     let rating = block.rating().and_then(|rating| Some((take_last()?, rating.clone())));
     let gate = block.gate().and_then(|gate| Some((take_last()?, gate.clone())));
@@ -62,6 +67,17 @@ pub fn screened(mut job: Job, block: &Block) -> Job {
 }
 
 impl WorkMut<'_> {
+    pub(super) fn screened(&self, job: Job, block: &Block) -> Job {
+        let task = job.task;
+        screened(job, block, |input| self.is_synthetic(input, task))
+    }
+
+    fn is_synthetic(&self, input: &str, reader: TaskId) -> bool {
+        let task = self.plans.producer_of(input).unwrap_or(reader);
+        let kind = self.plans.get(&task.plan).map(|known| &known.plan.block(task.index).kind);
+        kind.and_then(|kind| self.cx.fleet.kinds.get(kind)).is_some_and(|it| it.command.is_none())
+    }
+
     pub(super) fn ask_for_ratings(&mut self) {
         while self.work.ratings.asked.len() < MOST_ASKED
             && let Some(task) = self.work.ratings.wanted.pop_first()
@@ -83,7 +99,9 @@ impl WorkMut<'_> {
         let name = plan.input(task.index, position);
         let (_, extent) =
             self.storage.shelf().open(self.lookup().input_copy(task.plan, &name).ok()?);
-        let finding = Finding { name, extent, file: plan.files(task.index).remove(&position) };
+        let is_synthetic = self.is_synthetic(&name, task);
+        let finding =
+            Finding { is_synthetic, name, extent, file: plan.files(task.index).remove(&position) };
         Some(Question { task, finding, rating: block.rating()?.clone() })
     }
 
