@@ -67,6 +67,7 @@ class Pinned(TypedDict):
     unchanged: int
     unknown: int
     released: int
+    revised: int
 
 
 class Ordered(TypedDict):

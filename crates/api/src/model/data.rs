@@ -172,4 +172,6 @@ pub struct Pinned {
     pub unknown: u32,
     /// How many names of a pin a release matches, so that their data may be gone.
     pub released: u32,
+    /// How many names of a pin a revision has replaced. The pin keeps the replaced result, and not the latest.
+    pub revised: u32,
 }

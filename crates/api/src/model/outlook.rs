@@ -81,6 +81,7 @@ pub enum Limit {
     BeyondForecast,
     UnseenInputs,
     Gates,
+    UntracedInputs,
 }
 
 impl fmt::Display for Expected {

@@ -7,6 +7,7 @@
 mod drafting;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
@@ -188,16 +189,28 @@ impl<'p> Versions<'p> {
         }
     }
 
-    /// Refuses tasks that are built, at any depth, on one that is replaced.
-    pub fn check(&self, tasks: impl Iterator<Item = TaskId>) -> Result<(), Outdated> {
-        let mut open = Vec::from_iter(tasks.take_while(|_| !self.replaced.is_empty()));
-        let mut seen = rustc_hash::FxHashSet::from_iter(open.iter().copied());
+    /// Refuses tasks that are built, at any depth, on one that is replaced. `makers` has, for each
+    /// plan, all those that may make its inputs.
+    pub fn check(
+        &self,
+        tasks: impl Iterator<Item = TaskId>,
+        makers: &BTreeMap<PlanId, Vec<PlanId>>,
+    ) -> Result<(), Outdated> {
+        // A bit a task, as each sol's plan may be built on all of the last one's.
+        let mut seen = rustc_hash::FxHashMap::<_, u64>::default();
+        let mut is_new = |TaskId { plan, index }| {
+            let (word, bit) = (seen.entry((plan, index / 64)).or_default(), 1 << (index % 64));
+            std::mem::replace(word, *word | bit) & bit == 0
+        };
+        let tasks = tasks.take_while(|_| !self.replaced.is_empty());
+        let mut open = Vec::from_iter(tasks.filter(|&task| is_new(task)));
         let plans =
             BTreeMap::from_iter(self.plans.iter().map(|&(id, plan)| (id, (plan, plan.tags()))));
         while let Some(task) = open.pop() {
             let Some((plan, tags)) = plans.get(&task.plan) else { continue };
             for input in plan.inputs(task.index) {
-                for &(id, maker) in &self.plans {
+                for &id in makers.get(&task.plan).into_iter().flatten() {
+                    let Some((maker, _)) = plans.get(&id) else { continue };
                     let Some(index) = maker.producer(&input) else { continue };
                     let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
                     // A planner may name one version on purpose.
@@ -205,13 +218,41 @@ impl<'p> Versions<'p> {
                         continue;
                     } else if self.replaced.contains(&source) {
                         return Err(Outdated { reader: plan.plain_name(task.index), input });
-                    } else if seen.insert(source) {
+                    } else if is_new(source) {
                         open.push(source);
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// The [`latest`](Self::latest) task of each of the plan's [names](Self::names_of), as sorted ranges
+    /// of each plan. It looks only at the names that revisions make, since `wait` asks again and again.
+    pub fn standing(&self, first: PlanId) -> Result<BTreeMap<PlanId, Vec<Range<u32>>>, Fork> {
+        let Some((_, original)) = self.plans.iter().find(|(id, _)| *id == first) else {
+            return Ok(BTreeMap::new());
+        };
+        let all = TaskId::range(first, 0..original.task_count());
+        let mut standing = RangeSet::from_iter(self.replaced.gaps(&all));
+        let alone = |task: TaskId| TaskId::range(task.plan, task.alone());
+        for (_, plan) in &self.plans {
+            let Some(revision) = plan.def.revision() else { continue };
+            for task in 0..plan.task_count() {
+                let plain = plan.plain_name(task);
+                match original.producer(&plain) {
+                    Some(index) => standing.remove(alone(TaskId { plan: first, index })),
+                    None if revision.of == first && task < revision.own => {}
+                    None => continue,
+                }
+                standing.extend(self.latest(&plain)?.map(|version| alone(version.task)));
+            }
+        }
+        let mut by_plan = BTreeMap::<_, Vec<_>>::new();
+        for Range { start, end } in standing {
+            by_plan.entry(start.plan).or_default().push(start.index..end.index);
+        }
+        Ok(by_plan)
     }
 
     /// The plain names that the plan's file has had at any time, those of the first in their order.

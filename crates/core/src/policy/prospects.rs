@@ -100,12 +100,17 @@ pub enum Limit {
     UnseenInputs,
     /// Slots, links or room would be short if all their gates opened.
     Gates,
+    /// They gather too many inputs to trace, and some node has no way home in time.
+    UntracedInputs,
 }
 
 impl Limit {
     /// Whether this node cannot tell what becomes of such tasks.
     pub fn is_doubt(self) -> bool {
-        matches!(self, Self::BeyondForecast | Self::UnseenInputs | Self::Gates)
+        matches!(
+            self,
+            Self::BeyondForecast | Self::UnseenInputs | Self::Gates | Self::UntracedInputs
+        )
     }
 }
 

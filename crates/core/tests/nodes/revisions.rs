@@ -38,7 +38,12 @@ fn given() -> (Bench, [PlanId; 2]) {
 }
 
 fn latest(bench: &Bench, plan: PlanId) -> Vec<Latest> {
-    bench.hosts[0].node.inspect(0).kin(plan, None).unwrap().latest().unwrap()
+    let kin = bench.hosts[0].node.inspect(0).kin(plan, None).unwrap();
+    let (latest, ranges) = (kin.latest().unwrap(), kin.latest_by_plan().unwrap());
+    let is_listed = |task: TaskId| ranges[&task.plan].iter().any(|it| it.contains(&task.index));
+    assert!(latest.iter().all(|it| is_listed(it.task)));
+    assert_eq!(ranges.values().flatten().map(|it| it.len()).sum::<usize>(), latest.len());
+    latest
 }
 
 /// Runs both plans to their end, and checks that each latest result was built on latest ones alone.
@@ -171,13 +176,17 @@ fn a_reader_that_the_revision_did_not_know_is_told_to_be_outdated_at_any_depth()
     revise(&mut bench, 0, p, small("p", &[("a", "new", &[])])).unwrap();
     let reader = small("q", &[("b", "", &["a"])]);
     let q = bench.submit(0, &reader);
-    let r = bench.submit(0, &small("r", &[("c", "", &["b"])]));
+    let (mut r, mut input) = (q, "b".to_owned());
+    for name in ('c'..='n').map(String::from) {
+        r = bench.submit(0, &small(&name, &[(&name, "", &[&input])]));
+        input = name;
+    }
     let check = |bench: &Bench| {
         let task = latest(bench, r)[0].task;
         bench.hosts[0].node.inspect(0).ancestry([task.plan].into_iter()).check([task].into_iter())
     };
     assert_eq!(check(&bench).unwrap_err().reader, "b");
-    assert_eq!(revise(&mut bench, 0, q, reader), Ok([0, 2, 0]));
+    assert_eq!(revise(&mut bench, 0, q, reader), Ok([0, 13, 0]));
     assert_eq!(check(&bench), Ok(()));
 }
 

@@ -53,12 +53,12 @@ impl Pins {
                 let message = format!("the fleet has no node {node:?}");
                 return Err(corvid_api::Problem::new(corvid_api::Code::Invalid, message).into());
             }
-            let Pinned { changed, unchanged, unknown, released } = send(client, &names, &nodes, keep).await?;
+            let Pinned { changed, unchanged, unknown, released, revised } = send(client, &names, &nodes, keep).await?;
             let (datasets, on) = (words::count(names.len(), "dataset"), words::list(&nodes));
             let json = serde_json::json!({
                 "names": names, "nodes": nodes, "keep": keep,
                 "changed": changed, "unchanged": unchanged, "unknown": unknown,
-                "released": released,
+                "released": released, "revised": revised,
             });
             output.show(&json, |text| match (keep, unchanged + unknown) {
                 (true, _) => text.line(format!("pinned {datasets} on {on}")),
@@ -70,6 +70,12 @@ impl Pins {
                     "A release matches {} of these pins, so the data may be gone. `corvid why NAME` \
                      says whether it is.",
                     released
+                ));
+            }
+            if revised > 0 {
+                output.note(format!(
+                    "A revision has replaced the result of {revised} of these pins, and a pin keeps just \
+                     what it names. `corvid why NAME` gives the latest name, which you can pin too."
                 ));
             }
             if keep || unchanged + unknown == 0 {
@@ -114,6 +120,7 @@ async fn send(
                     all.unchanged += part.unchanged;
                     all.unknown += part.unknown;
                     all.released += part.released;
+                    all.revised += part.revised;
                 }
             }
         }

@@ -1,8 +1,8 @@
 use std::cmp::Reverse;
 
 use corvid_api::{
-    Code, Error, Figures, Holding, Measured, Outlook, PlanQuery, PlanStatus, Repeat, Revisions,
-    View, ViewQuery, words,
+    Client, Code, Error, Figures, Holding, Measured, Outlook, Part, PlanQuery, PlanStatus, Repeat,
+    Revisions, View, ViewQuery, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::{show_duration, show_size};
@@ -53,7 +53,9 @@ pub fn run(args: Args) -> Outcome {
                     output.note(format!("warning: {fork}"));
                     None
                 }
-                answer => if_here(answer)?.filter(|it| !it.names().is_empty()),
+                answer => {
+                    if_here(answer)?.filter(|it| !it.names().is_empty() || it.tasks != status.tasks)
+                }
             };
             let mut prospects = Vec::new();
             for part in revisions
@@ -64,16 +66,29 @@ pub fn run(args: Args) -> Outcome {
                 let outlook = client.outlook(&PlanQuery { plan: part.plan.clone(), stale }).await;
                 prospects.extend(if_here(outlook)?.map(|it| (part.name.clone(), it.total)));
             }
+            let is_it = |part: &Part| part.plan == status.plan && part.tag.is_empty();
+            let standing = match &revisions {
+                Some(revisions) if revisions.parts.iter().any(is_it) => {
+                    as_revised(client, status.clone(), revisions).await?
+                }
+                _ => status.clone(),
+            };
             output.view(
                 &View { as_of, answer: Report { status, outlook, measured, revisions } },
                 |text, report| {
-                    describe(text, &report.status);
+                    describe(text, &standing);
                     if let Some(revisions) = &report.revisions {
-                        let (names, counts) =
-                            (words::list(revisions.names()), revisions.progress.counts);
-                        text.field("as revised", format!("{counts}, with {names}"));
+                        let with = match &revisions.names()[..] {
+                            [] => "the others dropped".into(),
+                            names => words::list(names),
+                        };
+                        text.field(
+                            "as revised",
+                            format!("{}, with {with}", revisions.progress.counts),
+                        );
                     }
-                    let lines = report.outlook.iter().flat_map(|it| outlook::lines(it, &[]));
+                    let own = report.outlook.iter().filter(|it| it.total.tasks > 0);
+                    let lines = own.flat_map(|it| outlook::lines(it, &[]));
                     lines.for_each(|(label, line)| text.field(&label, line));
                     for (name, total) in &prospects {
                         text.field("revision", format!("{name}: {total}"));
@@ -90,6 +105,32 @@ pub fn run(args: Args) -> Outcome {
             }
         }),
     })
+}
+
+/// With the states of the tasks that now stand for the plan's. Holders and warnings are those of all
+/// plans that have any of them.
+pub async fn as_revised(
+    client: &Client,
+    mut status: PlanStatus,
+    revisions: &Revisions,
+) -> Result<PlanStatus, Error> {
+    // A revision marks the tasks that it replaces.
+    (status.tasks, status.counts, status.marked) = (revisions.tasks, revisions.progress.counts, 0);
+    for part in revisions.parts.iter().filter(|part| part.plan != status.plan) {
+        let other =
+            client.status(&PlanQuery { plan: part.plan.clone(), stale: true }).await?.answer;
+        status.due_in_s = status.due_in_s.into_iter().chain(other.due_in_s).reduce(f64::min);
+        status.late += other.late;
+        status.flagged += other.flagged;
+        status.withdrawn += other.withdrawn;
+        for holding in other.holders {
+            match status.holders.iter_mut().find(|it| it.holder.node == holding.holder.node) {
+                Some(known) => known.tasks += holding.tasks,
+                None => status.holders.push(holding),
+            }
+        }
+    }
+    Ok(status)
 }
 
 /// A node can know of a plan without having its tasks.

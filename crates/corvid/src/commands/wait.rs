@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use corvid_api::{Client, Code, Counts, Error, PlanQuery, PlanStatus, Revisions, Stuck, View};
+use corvid_api::{Client, Code, Counts, Error, PlanQuery, PlanStatus, Stuck, View};
 use corvid_core::time::Millis;
 
 use crate::exit::{Exit, Outcome};
@@ -128,8 +128,6 @@ pub fn run(args: Args) -> Outcome {
     })
 }
 
-/// With `latest`, the counts are of the tasks that now stand for the plan's, and the rest is as in the
-/// newest plan that has any of them.
 async fn status(
     client: &Client,
     query: &PlanQuery,
@@ -137,14 +135,8 @@ async fn status(
 ) -> Result<View<PlanStatus>, Error> {
     let mut view = client.status(query).await?;
     if latest {
-        let Revisions { parts, tasks, progress } = client.revisions(query).await?.answer;
-        for part in parts {
-            let other = client.status(&PlanQuery { plan: part.plan, stale: false }).await?;
-            if other.answer.submitted_s > view.answer.submitted_s {
-                view = other;
-            }
-        }
-        (view.answer.tasks, view.answer.counts) = (tasks, progress.counts);
+        let revisions = client.revisions(query).await?.answer;
+        view.answer = super::status::as_revised(client, view.answer, &revisions).await?;
     }
     Ok(view)
 }

@@ -32,7 +32,8 @@ pub fn run(args: Args) -> Outcome {
         for part in client.revisions(&query).await.into_iter().flat_map(|view| view.answer.parts) {
             if part.plan != ordered.plan && !part.tag.is_empty() {
                 output
-                    .note(format!("The results of the revision {} are not withdrawn.", part.name));
+                    .note(format!("The results of the revision {0} are not withdrawn, and `--latest` reads them. To \
+                     withdraw those, name {0} as the plan.", part.name));
             }
         }
         orders::show(output, &ordered, "withdrew")

@@ -222,6 +222,7 @@ fn loss(
             | Limit::Runway
             | Limit::Restarts
             | Limit::UnseenInputs
+            | Limit::UntracedInputs
     );
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
     let mut places = Vec::from_iter(places.map(|(&(_, id), &tasks)| (tasks, id)));
@@ -302,6 +303,13 @@ fn loss(
             model::Limit::UnseenInputs,
             format!("late unless their holder already has their inputs from {named}"),
         ),
+        Limit::UntracedInputs => {
+            let away = if named.is_empty() { "a node that is cut off" } else { &named };
+            (
+                model::Limit::UntracedInputs,
+                format!("too many inputs to trace; late if they need any from {away}"),
+            )
+        }
         Limit::Overdue => (model::Limit::Overdue, "past their deadline already".into()),
     };
     Loss { limit, tasks, nodes, text: format!("{}: {why}", words::count(tasks, "task")) }

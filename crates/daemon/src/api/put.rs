@@ -14,6 +14,7 @@ use corvid_api::{
 };
 use corvid_core::io::{Command, Reply};
 use corvid_core::ledger::decrees::Seal;
+use corvid_core::node::inspect::Inspector;
 use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
 use corvid_store::{Error, StagedBytes, Store};
 use futures_util::{StreamExt, stream};
@@ -230,9 +231,13 @@ pub async fn pin(State(api): State<Api>, Posted(pin): Posted<Pin>) -> Result<Jso
         Some(name) => (api.handle.fleet().find(&name))
             .ok_or_else(|| invalid(format!("the fleet has no node {name:?}")))?,
     };
+    let if_revised =
+        |node: &Inspector, name: String| (node.latest(&name) != Ok(name)).then_some(());
+    let pinned = if pin.keep { pin.names.clone() } else { Vec::new() };
+    let revised = api.rows(true, pinned, if_revised).await?.answer.len() as u32;
     match api.handle.command(Command::Pin { node, names: pin.names, keep: pin.keep }).await?? {
         Reply::Pinned { changed, unchanged, unknown, released } => {
-            Ok(Json(Pinned { changed, unchanged, unknown, released }))
+            Ok(Json(Pinned { changed, unchanged, unknown, released, revised }))
         }
         other => unreachable!("a pin was answered with {other:?}"),
     }

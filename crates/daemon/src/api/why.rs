@@ -12,7 +12,7 @@ use corvid_formats::values::show_size;
 
 use super::Api;
 use super::extract::Query;
-use super::refusal::refuse;
+use super::refusal::{Result, refuse};
 use super::view::{self, Answer};
 
 const NAMED_NODES: usize = 8;
@@ -25,87 +25,99 @@ const LOST: &str = "seems to be lost: this node had it, and knows of no copy now
 pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<Why> {
     let programs = api.handle.kinds().programs;
     api.view(query.stale, move |node| {
-        let name = query.name;
-        let task = node.producer(&name).and_then(|task| node.task(task));
-        let datasets = node.datasets(&name);
-        let waiting = task.as_ref().filter(|task| task.stage == Stage::Waiting).map(|task| task.id);
-        let (lacking, lacks) = waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
-        let unfinished = task.as_ref().filter(|task| task.stage.is_on_its_way());
-        let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
-        let lost_input = unfinished.and_then(|task| node.lost_input(task.id));
-        let pinned_on = node.pinned_on(&name);
-        let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
-        let lost_with = node.lost_with(&name);
-        let outputs = node.outputs(&name);
-        let latest = node.latest(&name);
-        let is_dropped = latest.as_ref().is_err_and(|fork| fork.names.is_empty());
-        let successors = match latest {
-            Ok(latest) => Vec::from_iter(Some(latest).filter(|latest| *latest != name)),
-            Err(fork) => fork.names,
-        };
-        let predicate = match (&task, &datasets[..]) {
-            _ if is_dropped => "was dropped by a revision of its plan".into(),
-            _ if let [latest] = &successors[..] => {
-                format!("has been revised as {latest}, which `get --latest` reads")
-            }
-            _ if !successors.is_empty() && !successors.contains(&name) => format!(
-                "was revised on nodes that could not talk, as {}; revise its plan once more",
-                list(&successors)
-            ),
-            _ if let Some(input) = &lost_input => {
-                format!("is stuck, because {input} is lost: no node has a copy; put it again")
-            }
-            (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
-            (None, [dataset]) if dataset.flagged => {
-                format!("is flagged, because {}", view::cause_of_flag(&name))
-            }
-            (None, [dataset]) => {
-                let state = view::state(dataset.firmness).as_str();
-                let released = if node.is_released(&name) { " and released" } else { "" };
-                format!("is {state}{released}, and {}", about_copy(node, dataset))
-            }
-            (None, []) if !outputs.is_empty() => view::has_outputs(&outputs),
-            (None, []) => about_absent(node, &name).or_else(only_pinned).ok_or_else(|| {
-                let message =
-                    format!("this node has no dataset {name:?}, and none of its plans mentions it");
-                refuse(Code::Unknown, message)
-            })?,
-            (None, several) => {
-                format!("is flagged, because it is bound to {} different hashes", several.len())
-            }
-        };
-        let pinned = pinned_on.iter().map(|&id| view::node_name(node, id));
-        let pins = match pinned.len() {
-            0 => String::new(),
-            1..=NAMED_NODES => format!("; it is pinned on {}", list(pinned)),
-            many => format!("; it is pinned on {many} nodes"),
-        };
-        let absence = unfinished
-            .and_then(|task| {
-                let cause = programs.explain_absence(&task.kind)?;
-                let wait = node.wait(task.id);
-                matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_)).then_some(cause)
+        let explain = |name: String| {
+            let task = node.producer(&name).and_then(|task| node.task(task));
+            let datasets = node.datasets(&name);
+            let waiting =
+                task.as_ref().filter(|task| task.stage == Stage::Waiting).map(|task| task.id);
+            let (lacking, lacks) =
+                waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
+            let unfinished = task.as_ref().filter(|task| task.stage.is_on_its_way());
+            let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
+            let lost_input = unfinished.and_then(|task| node.lost_input(task.id));
+            let pinned_on = node.pinned_on(&name);
+            let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
+            let lost_with = node.lost_with(&name);
+            let outputs = node.outputs(&name);
+            let latest = node.latest(&name);
+            let is_dropped = latest.as_ref().is_err_and(|fork| fork.names.is_empty());
+            let successors = match latest {
+                Ok(latest) => Vec::from_iter(Some(latest).filter(|latest| *latest != name)),
+                Err(fork) => fork.names,
+            };
+            let predicate = match (&task, &datasets[..]) {
+                _ if is_dropped => "was dropped by a revision of its plan".into(),
+                _ if let [latest] = &successors[..] => {
+                    format!("has been revised as {latest}, which `get --latest` reads")
+                }
+                _ if !successors.is_empty() && !successors.contains(&name) => format!(
+                    "was revised on nodes that could not talk, as {}; revise its plan once more",
+                    list(&successors)
+                ),
+                _ if let Some(input) = &lost_input => {
+                    format!("is stuck, because {input} is lost: no node has a copy; put it again")
+                }
+                (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
+                (None, [dataset]) if dataset.flagged => {
+                    format!("is flagged, because {}", view::cause_of_flag(&name))
+                }
+                (None, [dataset]) => {
+                    let state = view::state(dataset.firmness).as_str();
+                    let released = if node.is_released(&name) { " and released" } else { "" };
+                    format!("is {state}{released}, and {}", about_copy(node, dataset))
+                }
+                (None, []) if !outputs.is_empty() => view::has_outputs(&outputs),
+                (None, []) => about_absent(node, &name).or_else(only_pinned).ok_or_else(|| {
+                    let message = format!(
+                        "this node has no dataset {name:?}, and none of its plans mentions it"
+                    );
+                    refuse(Code::Unknown, message)
+                })?,
+                (None, several) => {
+                    format!("is flagged, because it is bound to {} different hashes", several.len())
+                }
+            };
+            let pinned = pinned_on.iter().map(|&id| view::node_name(node, id));
+            let pins = match pinned.len() {
+                0 => String::new(),
+                1..=NAMED_NODES => format!("; it is pinned on {}", list(pinned)),
+                many => format!("; it is pinned on {many} nodes"),
+            };
+            let absence = unfinished
+                .and_then(|task| {
+                    let cause = programs.explain_absence(&task.kind)?;
+                    let wait = node.wait(task.id);
+                    matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_))
+                        .then_some(cause)
+                })
+                .map_or(String::new(), |cause| format!("; {cause}"));
+            let author = task.as_ref().filter(|_| successors.is_empty());
+            let author =
+                author.and_then(|task| super::authors::remark(node, task)).unwrap_or_default();
+            let editions = waiting.map_or(String::new(), |_| super::editions::remark(node, &name));
+            let gate =
+                task.as_ref().filter(|_| waiting.is_some()).and_then(|task| gate(node, task));
+            let gate = gate.map_or(String::new(), |(input, condition)| {
+                format!("; its program starts only if {input} finds that {condition}")
+            });
+            Result::Ok(Why {
+                sentence: format!("{name} {predicate}{author}{absence}{gate}{editions}{pins}."),
+                task: task.map(|task| view::task(node, task)),
+                datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
+                outputs,
+                successors,
+                lacking: lacking as u32,
+                lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
+                stuck_behind: behind.map(|(name, _)| name).or(lost_input),
+                lost_with: lost_with.map(|id| view::node_name(node, id)),
+                name,
             })
-            .map_or(String::new(), |cause| format!("; {cause}"));
-        let author = task.as_ref().filter(|_| successors.is_empty());
-        let author = author.and_then(|task| super::authors::remark(node, task)).unwrap_or_default();
-        let editions = waiting.map_or(String::new(), |_| super::editions::remark(node, &name));
-        let gate = task.as_ref().filter(|_| waiting.is_some()).and_then(|task| gate(node, task));
-        let gate = gate.map_or(String::new(), |(input, condition)| {
-            format!("; its program starts only if {input} finds that {condition}")
-        });
-        Ok(Why {
-            sentence: format!("{name} {predicate}{author}{absence}{gate}{editions}{pins}."),
-            task: task.map(|task| view::task(node, task)),
-            datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
-            outputs,
-            successors,
-            lacking: lacking as u32,
-            lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
-            stuck_behind: behind.map(|(name, _)| name).or(lost_input),
-            lost_with: lost_with.map(|id| view::node_name(node, id)),
-            name,
-        })
+        };
+        let mut why = explain(query.name)?;
+        if let [latest] = &why.successors[..] {
+            why.sentence += &format!(" {}", explain(latest.clone())?.sentence);
+        }
+        Ok(why)
     })
     .await
 }

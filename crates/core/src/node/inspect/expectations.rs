@@ -56,10 +56,16 @@ pub(super) struct Sources {
     pub trips: Vec<Pending>,
     /// The holder is known to lack some of that data.
     are_needed: bool,
+    /// Such a trip, whatever its node, if some inputs were not traced and so may be anywhere.
+    pub untraced: Option<Pending>,
 }
 
 impl Sources {
-    pub fn of(kind: Pending, mut nodes: BTreeSet<NodeId>, are_needed: bool) -> Option<Self> {
+    pub fn of(
+        kind: Pending,
+        (mut nodes, is_partial): (BTreeSet<NodeId>, bool),
+        are_needed: bool,
+    ) -> Option<Self> {
         nodes.retain(|&node| node != kind.node && node != kind.lane.urgency.home);
         let trip = |node| Pending {
             node,
@@ -70,8 +76,12 @@ impl Sources {
             output_bytes: 0,
             ..kind
         };
-        (!nodes.is_empty())
-            .then(|| Self { trips: nodes.into_iter().map(trip).collect(), are_needed })
+        let untraced = is_partial.then(|| trip(kind.lane.urgency.home));
+        (is_partial || !nodes.is_empty()).then(|| Self {
+            trips: nodes.into_iter().map(trip).collect(),
+            are_needed,
+            untraced,
+        })
     }
 
     /// Leaves tasks, in each future, no better off than the trip that fares worst. Gives the node of
@@ -80,7 +90,7 @@ impl Sources {
         &self,
         tasks: &mut Prospect,
         prospect: impl Fn(&Pending) -> &'a Prospect,
-    ) -> NodeId {
+    ) -> Option<NodeId> {
         let mut trips = Vec::from_iter(self.trips.iter().map(|trip| (trip.node, prospect(trip))));
         let hope = |trip: &Prospect| trip.on_time.iter().sum::<f32>();
         trips.sort_by(|a, b| hope(a.1).total_cmp(&hope(b.1)));
@@ -93,8 +103,22 @@ impl Sources {
             let kept = |future: usize| f64::from(trip.on_time[future] / before[future]);
             tasks.narrow(if is_known { limit } else { Limit::UnseenInputs }, kept);
         }
-        trips[0].0
+        trips.first().map(|trip| trip.0)
     }
+}
+
+/// The trip that fares worst, unless all run only the usual risk.
+fn worst_hindered<'a>(
+    trips: impl Iterator<Item = (NodeId, &'a Prospect)>,
+) -> Option<(NodeId, Shares)> {
+    let total = |shares: &Shares| shares.iter().sum::<f32>();
+    let is_hindered = |trip: &Prospect| {
+        let worst = trip.losses.iter().max_by(|a, b| total(&a.1).total_cmp(&total(&b.1)));
+        worst.is_some_and(|&(limit, _)| limit != Limit::UnforeseenCuts)
+    };
+    let hindered =
+        trips.filter(|(_, trip)| is_hindered(trip)).map(|(node, trip)| (node, trip.on_time));
+    hindered.min_by(|a, b| total(&a.1).total_cmp(&total(&b.1)))
 }
 
 /// How many tasks there are of each block, priority and fate.
@@ -108,6 +132,8 @@ pub struct Inquiry {
     pub(super) pending: Vec<(Pending, u32)>,
     /// By the numbers in those kinds.
     pub(super) sources: BTreeMap<u32, Sources>,
+    /// The trips from every node, for each [`Sources::untraced`].
+    pub(super) untraced: BTreeMap<Pending, Vec<Pending>>,
     pub(super) reckoning: Reckoning,
     /// How many of the [`Fate::Untimed`] tasks were late.
     pub(super) late: u32,
@@ -174,16 +200,25 @@ fn open(fates: &Fates) -> impl Iterator<Item = (&Pending, f64)> {
 
 impl Inquiry {
     pub fn answer(self) -> Outlook {
-        let Self { fates, rivals, pending, sources, reckoning, late, room_bytes } = self;
+        let Self { fates, rivals, pending, sources, untraced, reckoning, late, room_bytes } = self;
         let mut prospects = reckoning();
         let place = |kind: &Pending| pending.partition_point(|(it, _)| it < kind);
+        let doubts = BTreeMap::from_iter(untraced.iter().filter_map(|(kind, trips)| {
+            let trips = trips.iter().map(|trip| (trip.node, &prospects[place(trip)]));
+            Some((kind, worst_hindered(trips)?))
+        }));
+        let doubt = |kind: &Pending| doubts.get(&sources[&kind.sources?].untraced?);
         // For each kind with sources, how many of its losses are its holder's, and whose the rest are.
         let mut culprits = BTreeMap::new();
         for (at, (kind, _)) in pending.iter().enumerate() {
             let Some(number) = kind.sources else { continue };
             let mut prospect = prospects[at].clone();
             let node = sources[&number].hold_back(&mut prospect, |trip| &prospects[place(trip)]);
-            culprits.insert(*kind, (prospects[at].losses.len(), node));
+            culprits.extend(node.map(|node| (*kind, (prospects[at].losses.len(), node))));
+            if let Some((_, worst)) = doubt(kind) {
+                let before = prospect.on_time.map(|share| share.max(f32::MIN_POSITIVE));
+                prospect.narrow(Limit::UntracedInputs, |k| f64::from(worst[k] / before[k]));
+            }
             prospects[at] = prospect;
         }
         let every = Vec::from_iter(0..FUTURES);
@@ -234,6 +269,8 @@ impl Inquiry {
                     for (at, &(limit, share)) in losses.iter().enumerate() {
                         let source = culprits.get(&kind).filter(|&&(own, _)| own <= at);
                         let node = source.map_or(kind.node, |&(_, node)| node);
+                        let doubt = doubt(&kind).filter(|_| limit == Limit::UntracedInputs);
+                        let node = doubt.map_or(node, |&(node, _)| node);
                         *outlook.by_node.entry((limit, node)).or_default() += tasks * share;
                     }
                     outlook.awaiting_inputs +=

@@ -6,13 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 
 pub use self::ancestry::Ancestry;
 use super::{Inspector, PlanState, Stage};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
-use crate::ledger::runs::ranges_of;
 use crate::plan::{
     Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Versions,
 };
@@ -99,6 +98,21 @@ impl Inspector<'_> {
             fleet: self.node.cx.fleet.clone(),
             now: self.mission_time(),
         })
+    }
+
+    /// The tasks of the plan that revisions have replaced or dropped.
+    pub(super) fn replaced(&self, id: PlanId) -> RangeSet<u32> {
+        let mut replaced = RangeSet::new();
+        let Some(plan) = self.plan(id).filter(|_| self.node.plans.has_revisions()) else {
+            return replaced;
+        };
+        let under = self.revisions_under(plan.outputs_outline().prefixes());
+        let revisions = under.into_iter().chain(self.revisions_beside(id));
+        for revision in revisions.filter_map(|id| self.plan(id)?.def().revision()) {
+            let runs = revision.replaces.iter().filter(|it| it.0 == id).flat_map(|it| &it.1);
+            replaced.extend(runs.map(|&[start, end]| start..end).filter(|it| !it.is_empty()));
+        }
+        replaced
     }
 
     /// The revisions of the plan, or of the one that it revises.
@@ -188,10 +202,13 @@ impl Kin {
         self.states.iter().filter_map(|state| Some((state, state.definition.as_ref()?)))
     }
 
+    fn versions(&self) -> Versions<'_> {
+        Versions::new(self.plans().map(|(state, plan)| (state.id, &**plan)).collect())
+    }
+
     /// Every task of the plan's latest file.
     pub fn latest(&self) -> Result<Vec<Latest>, Fork> {
-        let versions =
-            Versions::new(self.plans().map(|(state, plan)| (state.id, &**plan)).collect());
+        let versions = self.versions();
         let mut stages = RangeMap::new();
         for state in &self.states {
             let runs = state.stages(state.all());
@@ -209,13 +226,7 @@ impl Kin {
 
     /// The same, as the sorted ranges that they are of each plan.
     pub fn latest_by_plan(&self) -> Result<BTreeMap<PlanId, Vec<Range<u32>>>, Fork> {
-        if let [only] = &self.states[..] {
-            return Ok(BTreeMap::from([(only.id, vec![only.all()])]));
-        }
-        let mut tasks = Vec::from_iter(self.latest()?.into_iter().map(|it| it.task));
-        tasks.sort_unstable();
-        let ranges = |tasks: &[TaskId]| (tasks[0].plan, ranges_of(tasks.iter().map(|it| it.index)));
-        Ok(tasks.chunk_by(|a, b| a.plan == b.plan).map(ranges).collect())
+        self.versions().standing(self.first)
     }
 
     /// Takes the file that the snapshot was made for.

@@ -4,14 +4,15 @@
 mod hindrances;
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use self::hindrances::Looks;
+use self::hindrances::{Looks, gathers};
 use super::Case;
 use super::expectations::{Fate, Fates, Inquiry, Outlook, Sources};
 use super::stage::standing_runs;
 use super::{Inspector, PlanState, Stage};
+use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::estimates::Class;
 use crate::ledger::late::Timing;
@@ -30,6 +31,9 @@ const LOOKS_A_BLOCK: usize = 16;
 const MOST_LOOKS: usize = 256;
 /// No more tasks than this are taken to share one lead input.
 const MOST_SHARERS: usize = 64;
+
+/// Each kind of gather whose inputs were not all traced costs a trip from every node.
+const MOST_UNTRACED_KINDS: usize = 16;
 
 /// A plan as it is, or as a planner thinks of making it.
 pub(super) struct Subject<'a> {
@@ -55,6 +59,23 @@ struct Survey {
     looks: Looks,
     /// Each with the number that stands for it.
     sources: BTreeMap<Sources, u32>,
+    untraced: BTreeSet<Pending>,
+    /// A rival only takes slots, so it does not matter where its inputs are.
+    is_own: bool,
+}
+
+impl Survey {
+    fn fate(&mut self, kind: Pending, sources: Option<Sources>) -> Fate {
+        if let Some(trip) = sources.as_ref().and_then(|it| it.untraced) {
+            if self.untraced.len() == MOST_UNTRACED_KINDS && !self.untraced.contains(&trip) {
+                return Fate::Lost(Limit::UntracedInputs);
+            }
+            self.untraced.insert(trip);
+        }
+        let next = self.sources.len() as u32;
+        let sources = sources.map(|sources| *self.sources.entry(sources).or_insert(next));
+        Fate::Pending(Pending { sources, ..kind })
+    }
 }
 
 /// The sizes of the lead inputs that are here, by the class of the tasks that read them.
@@ -124,11 +145,27 @@ impl<'a> Inspector<'a> {
         let forecast = &self.node.cx.forecast;
         let view =
             View { now: self.mission_time(), local_now: self.now, forecast, ..summary.view() };
-        let mut survey =
-            Survey { sizes: LeadSizes::default(), looks: Looks::ALL, sources: BTreeMap::new() };
-        let fates = own.map(|own| self.fates(&view, own, &mut survey)).unwrap_or_default();
-        survey.looks = Looks::NONE;
-        if own.is_some_and(|own| fates.values().sum::<u32>() < own.known.header.tasks) {
+        let mut survey = Survey {
+            sizes: LeadSizes::default(),
+            looks: Looks::ALL,
+            sources: BTreeMap::new(),
+            untraced: BTreeSet::new(),
+            is_own: true,
+        };
+        // A replaced task is neither on time nor missed: the revision's outlook has its successor.
+        let replaced = own.and_then(|own| own.id).map(|id| self.replaced(id)).unwrap_or_default();
+        let standing = own.map(|own| {
+            let runs = own
+                .runs
+                .iter()
+                .flat_map(|(tasks, cell)| replaced.gaps(tasks).map(|tasks| (tasks, *cell)));
+            Subject { runs: runs.collect(), ..*own }
+        });
+        let fates = standing.map(|own| self.fates(&view, &own, &mut survey)).unwrap_or_default();
+        (survey.looks, survey.is_own) = (Looks::NONE, false);
+        let count =
+            |own: &Subject| replaced.gaps(&(0..own.known.header.tasks)).map(|it| it.len()).sum();
+        if (fates.values().sum::<u32>() as usize) < own.map_or(0, count) {
             return None;
         }
         let rival = |it: &Subject<'_>| {
@@ -142,7 +179,15 @@ impl<'a> Inspector<'a> {
                 *all = all.saturating_add(*tasks);
             }
         }
-        for &trip in survey.sources.keys().flat_map(|sources| &sources.trips) {
+        let is_on_surface =
+            |&node: &NodeId| view.fleet.node(node).role != Role::Archive && !self.is_retired(node);
+        let from_all = |trip| {
+            let nodes = view.fleet.ids().filter(is_on_surface);
+            (trip, Vec::from_iter(nodes.map(|node| Pending { node, ..trip })))
+        };
+        let untraced = BTreeMap::from_iter(survey.untraced.into_iter().map(from_all));
+        let traced = survey.sources.keys().map(|sources| &sources.trips);
+        for &trip in traced.chain(untraced.values()).flatten() {
             pending.entry(trip).or_default();
         }
         let pending = Vec::from_iter(pending);
@@ -152,6 +197,7 @@ impl<'a> Inspector<'a> {
             late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.untimed_late_tasks(id)),
             room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
             sources: survey.sources.into_iter().map(|(it, number)| (number, it)).collect(),
+            untraced,
             fates,
             rivals,
             pending,
@@ -246,18 +292,20 @@ impl<'a> Inspector<'a> {
                 };
                 if let Fate::Pending(kind) = fate
                     && (kind.step != NextStep::Trip && inputs != Inputs::All && stuck == 0)
-                    && let Some(looks) = survey.looks.left_for(block, tasks.len() as u32)
                 {
-                    for task in tasks {
-                        let nodes = self.sources(view, subject, task, looks);
+                    let Some(looks) = survey.looks.left_for(block, tasks.len() as u32) else {
+                        let is_partial = survey.is_own && gathers(block);
+                        let sources = Sources::of(kind, (BTreeSet::new(), is_partial), false);
+                        add(survey.fate(kind, sources), tasks.len() as u32);
+                        continue;
+                    };
+                    let traced = tasks.map(|task| self.sources(view, subject, task, looks));
+                    for nodes in Vec::from_iter(traced) {
                         // A busy holder may have been given what this node has not.
                         let are_needed = kind.node == view.me
                             || subject.id.is_none()
                             || kind.step == NextStep::Inputs && known.home == view.me;
-                        let next = survey.sources.len() as u32;
-                        let sources = Sources::of(kind, nodes, are_needed)
-                            .map(|sources| *survey.sources.entry(sources).or_insert(next));
-                        add(Fate::Pending(Pending { sources, ..kind }), 1);
+                        add(survey.fate(kind, Sources::of(kind, nodes, are_needed)), 1);
                     }
                 } else {
                     add(Fate::Lost(Limit::MissingInputs), stuck);

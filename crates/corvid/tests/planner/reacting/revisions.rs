@@ -183,3 +183,19 @@ fn a_folder_is_not_called_done_while_it_holds_files_of_replaced_tasks() {
     std::fs::remove_file(basin.path("out/extra")).unwrap();
     fetch("--force").exits(0);
 }
+
+#[test]
+fn reports_on_a_revised_plan_are_about_the_tasks_that_now_stand() {
+    let basin = Basin::with(&fleet(1, 2));
+    let plan = |input| block("a", "echo > $1", "") + &block("b", JOIN, input);
+    basin.hand_out("p", &plan("inputs = ['old']"));
+    correct(&basin, "l1", &plan("inputs = ['raw/new']"));
+    let status = basin.run("l1", "status p").says("with p@r1");
+    assert!(!status.mentions("cancelled"), "{status:?}");
+    basin.run("l1", "why b").says("has been revised as b@").says("raw/new");
+    basin.run("l1", "pin a b").exits(0).says("replaced the result of 1 of these pins");
+    basin.put("l1", "raw/new", "rock");
+    let done = basin.run("l1", "wait p --latest --timeout 1m --json").exits(0).json();
+    assert_eq!(done["answer"]["name"], "p");
+    assert_eq!(done["answer"]["counts"]["accepted"], 2);
+}

@@ -56,6 +56,27 @@ fn a_gather_and_its_reader_are_late_if_a_source_is_cut_off_past_the_deadline() -
     Ok(())
 }
 
+#[test]
+fn gathers_with_too_many_inputs_to_trace_are_in_doubt_only_while_a_node_is_cut_off() -> Outcome {
+    // Too many gathers, and then too many inputs for one. Only the last input is on the absent rover.
+    for (maps, inputs, back_s) in [(20, 999, 36_000), (1, 9001, 36_000), (20, 999, 0)] {
+        let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
+        (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
+        let rest =
+            format!("gather = true\ninputs = ['raw/rover-1/{{1..{inputs}}}', 'raw/rover-4/0']");
+        let plan = tasks(&format!("map/{{1..{maps}}}"), "1s", "2h", &rest);
+        let mut world =
+            foreseen(&rows).rovers(4, "64 GB").landers(1).submit("lander-1", &plan).start();
+        world.run_until(MINUTE)?;
+        let outlook = outlook(&world, "lander-1");
+        let in_doubt = if back_s == 0 { 0.0 } else { f64::from(maps) };
+        assert_eq!(outlook.all.on_time.round(), f64::from(maps) - in_doubt, "{outlook:?}");
+        let blamed = outlook.by_node.get(&(Limit::UntracedInputs, NodeId(3)));
+        assert_eq!(blamed.map_or(0.0, |tasks| tasks.round()), in_doubt, "{outlook:?}");
+    }
+    Ok(())
+}
+
 /// Ten tasks from Earth that are due in four hours, with these passes up and one down that ends then.
 fn from_earth(up: &str, down_end_s: u32) -> Simulation {
     let rows = format!(

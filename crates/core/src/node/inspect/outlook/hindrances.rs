@@ -16,7 +16,8 @@ use crate::time::{Millis, SECOND};
 
 /// A host that has been switched off this often in a row before a run could end will be again.
 const HABIT: usize = 2;
-/// The inputs that one outlook traces to their sources: of one task, of all that gather, and of all others.
+/// The inputs that one outlook traces to their sources: of one task unless more are to spare, of all
+/// that gather, and of all others.
 const LOOKS_A_TASK: u32 = 1024;
 const LOOKS_FOR_GATHERS: u32 = 16_384;
 const LOOKS_FOR_OTHERS: u32 = 1024;
@@ -55,11 +56,14 @@ impl Looks {
 
     /// `None` if there are too few for so many tasks.
     pub fn left_for(&mut self, block: &Block, tasks: u32) -> Option<&mut u32> {
-        let gathers = block.gather || block.input_count > FEW_INPUTS;
-        let left = if gathers { &mut self.for_gathers } else { &mut self.for_others };
+        let left = if gathers(block) { &mut self.for_gathers } else { &mut self.for_others };
         let needed = tasks.saturating_mul(block.input_count.min(LOOKS_A_TASK));
         (1..=*left).contains(&needed).then_some(left)
     }
+}
+
+pub(super) fn gathers(block: &Block) -> bool {
+    block.gather || block.input_count > FEW_INPUTS
 }
 
 impl Inspector<'_> {
@@ -107,22 +111,25 @@ impl Inspector<'_> {
         !cx.keeps_checkpoints(block) && hosts.peek().is_some() && hosts.all(cuts_short)
     }
 
-    /// The nodes that have what a task needs, however indirectly, and that is not here.
+    /// The nodes that have what a task needs, however indirectly, and that is not here. Also gives
+    /// whether a gather among them has inputs that were not traced.
     pub(super) fn sources(
         &self,
         view: &View<'_>,
         subject: &Subject<'_>,
         task: u32,
         looks: &mut u32,
-    ) -> BTreeSet<NodeId> {
+    ) -> (BTreeSet<NodeId>, bool) {
         let plan = &subject.known.plan;
         let maker = |cell: &TaskCell| Some(standing_runs(cell).next()?.id.start.node);
         let (mut sources, mut seen, mut pending) = (BTreeSet::new(), BTreeSet::new(), vec![task]);
+        let mut is_partial = false;
         while let Some(task) = pending.pop() {
             let block = plan.block(task);
             let holder = subject.cell(task).and_then(TaskCell::holder);
             let busy_holder = holder.filter(|&it| it != view.me && !self.is_idle(view, it));
-            let stride = block.input_count.div_ceil(LOOKS_A_TASK).max(1);
+            let stride = block.input_count.div_ceil(LOOKS_A_TASK.max(*looks / 2)).max(1);
+            is_partial |= gathers(block) && (stride > 1 || *looks < block.input_count);
             for position in (0..block.input_count).step_by(stride as usize).take(*looks as usize) {
                 *looks -= 1;
                 let name = plan.input(task, position);
@@ -144,7 +151,7 @@ impl Inspector<'_> {
             }
         }
         sources.retain(|&node| view.fleet.contains(node));
-        sources
+        (sources, is_partial)
     }
 
     /// `None` once it is accepted, and so on several nodes.
