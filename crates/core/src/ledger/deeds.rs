@@ -44,6 +44,8 @@ pub struct Deed {
     pub author: String,
     pub act: Act,
     pub count: u32,
+    /// How many of those tasks it left as they were, as far as its node knew.
+    pub unchanged: u32,
     /// The start and end of runs that have all its tasks.
     pub runs: Vec<[u32; 2]>,
     /// The first and last, if it is about the repeats of a standing plan.
@@ -81,7 +83,16 @@ impl Deed {
             _ => tasks.iter().map(|run| [run.start, run.end]).collect(),
         };
         let count = tasks.iter().map(|run| run.len() as u32).sum();
-        Self { at: 0, node: NodeId(0), author: author.into(), act, count, runs, repeats: None }
+        Self {
+            at: 0,
+            node: NodeId(0),
+            author: author.into(),
+            act,
+            count,
+            unchanged: 0,
+            runs,
+            repeats: None,
+        }
     }
 
     pub fn may_be_about(&self, task: u32) -> bool {

@@ -75,7 +75,11 @@ fn by_whom(deed: &Deed, node: &str, now_s: f64) -> String {
 }
 
 pub fn describe(deed: &Deed, node: String, now_s: f64) -> corvid_api::Deed {
-    let tasks = words::count(deed.count, "task");
+    let (changed, mut tasks) =
+        (deed.count.saturating_sub(deed.unchanged), words::count(deed.count, "task"));
+    if changed < deed.count {
+        tasks = format!("{changed} of {tasks}");
+    }
     let (act, what) = match deed.act {
         Act::Submit => ("submit", "submitted".into()),
         Act::TakeOver => ("takeover", "taken over".into()),
@@ -93,7 +97,7 @@ pub fn describe(deed: &Deed, node: String, now_s: f64) -> corvid_api::Deed {
         author: Some(deed.author.clone()).filter(|author| !author.is_empty()),
         node,
         at_s: view::seconds(deed.at),
-        tasks: deed.count,
+        tasks: changed,
     }
 }
 

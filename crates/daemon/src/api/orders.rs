@@ -60,8 +60,9 @@ pub async fn order(
         for (plan, tasks) in shares {
             chosen.push(choose(&api, plan, tasks, &order).await?);
         }
-        for (plan, tasks, _) in &chosen {
-            give(&api, &author, *plan, tasks.clone(), order.clone(), second.clone()).await?;
+        for (plan, tasks, ordered) in &chosen {
+            give(&api, &author, *plan, tasks.clone(), ordered, order.clone(), second.clone())
+                .await?;
         }
         let sum = chosen.into_iter().map(|(.., ordered)| ordered).reduce(|sum, more| Ordered {
             tasks: sum.tasks + more.tasks,
@@ -112,12 +113,15 @@ async fn give(
     author: &Author,
     plan: PlanId,
     tasks: Vec<Range<u32>>,
+    ordered: &Ordered,
     order: Order,
     second: Option<Order>,
 ) -> Result<()> {
     let all = Vec::from_iter([order.clone()].into_iter().chain(second.clone()));
     let _turn = api.ordering.lock().await;
     let mut deeds = author.of_orders(&all, &tasks);
+    deeds.retain(|_| ordered.tasks + ordered.marked > 0);
+    deeds.iter_mut().for_each(|deed| deed.unchanged = deed.count.saturating_sub(ordered.tasks));
     if let Some(second) = second {
         // A start can finish only one order that was begun, so these two share one commit.
         let both =

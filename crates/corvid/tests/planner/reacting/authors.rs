@@ -41,3 +41,19 @@ fn a_repeat_has_its_standing_plans_author_and_the_orders_that_name_it() {
         .says("1 task given priority 8 by weather");
     assert!(!basin.run("l1", "status p-1").says("submitted by geology").mentions("weather"));
 }
+
+#[test]
+fn an_order_is_recorded_only_for_the_tasks_that_it_changed() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out(
+        "p",
+        &(block("done", "echo > $1", "") + &block("t", "true", "inputs = ['none']")),
+    );
+    basin.until("l1", "why done", |ran| ran.mentions("is accepted"));
+    basin.run("l1", "cancel p done --author late").exits(0);
+    basin.run("l1", "cancel p --author geology").exits(0);
+    basin.run("l1", "cancel p t --author late").exits(0);
+    let status = basin.run("l1", "status p").says("1 of 2 tasks cancelled by geology");
+    assert!(!status.mentions("by late"), "{status:?}");
+    basin.run("l1", "why t").says("cancelled by geology");
+}
