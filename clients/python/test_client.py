@@ -30,7 +30,8 @@ class ClientTest(unittest.TestCase):
             example.main(FOLDER)
         self.assertIn("rocks/sorted/ridge accepted 4 15 31\n", printed.getvalue())
         self.assertEqual(next(self.node.feed())["kind"], "final")
-        found = self.node.datasets("rocks/", {"site": "dunes"})
+        self.assertEqual(list(self.node.datasets(before_s=0)), [])
+        found = self.node.datasets("rocks/", {"site": "dunes"}, since_s=0)
         self.assertEqual([dataset["name"] for dataset in found], ["rocks/raw/dunes"])
 
     def test_a_file_streams_under_an_odd_name(self):

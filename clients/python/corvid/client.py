@@ -223,11 +223,20 @@ class Client:
         return cast(Edition, self.call("POST", "editions", {"name": name}))
 
     def datasets(
-        self, prefix: str = "", attributes: Mapping[str, str] | None = None
+        self,
+        prefix: str = "",
+        attributes: Mapping[str, str] | None = None,
+        *,
+        since_s: float | None = None,
+        before_s: float | None = None,
     ) -> Iterator[Dataset]:
-        """The datasets on this node that have this prefix and all these attributes."""
-        described = json.dumps(dict(attributes or {}))
-        return self._rows("datasets", {"prefix": prefix, "attributes": described})
+        """The datasets on this node that have this prefix and all these attributes.
+
+        `since_s` and `before_s` bound their `made_s`, which is a mission time.
+        """
+        query = {"prefix": prefix, "attributes": json.dumps(dict(attributes or {}))}
+        span = {"since_s": since_s, "before_s": before_s}
+        return self._rows("datasets", {**query, **span})
 
     def usage(self, prefix: str = "") -> View[Usage]:
         """What this node's datasets take under the prefix, and in each folder there."""

@@ -262,6 +262,7 @@ class Dataset(TypedDict):
     tree: bool
     empty: bool
     origin: Literal["raw", "result", "log"]
+    made_s: float | None
     plans: list[str]
     state: State
     keepers: list[Peer]

@@ -63,7 +63,7 @@ browserTest("a corrected plan is checked, submitted and followed as a revision",
   await sees(page, "3 of 3 tasks accepted", "revised");
   await visit(page, "last");
   await page.getByRole("link", { name: /^last@/ }).click();
-  await sees(page, /last@\w+ is accepted/);
+  await sees(page, /last@\w+ is accepted/, /Made\s*sol 0 \d\d:\d\d/);
 });
 
 browserTest("a task behind a closed gate is shown as empty, with the reason", async (rig) => {

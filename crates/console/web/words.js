@@ -92,6 +92,15 @@ export function size(bytes) {
   return `${rounded / 1000 ** power} ${units[power]}`;
 }
 
+const SOL_S = 88775;
+
+/** As a plan's `start` is written. A sol has 24 hours too. */
+export function missionTime(seconds) {
+  const minutes = Math.floor(((seconds % SOL_S) / SOL_S) * 24 * 60);
+  const clock = [Math.floor(minutes / 60), minutes % 60].map((it) => `${it}`.padStart(2, "0"));
+  return `sol ${Math.floor(seconds / SOL_S)} ${clock.join(":")}`;
+}
+
 /** A duration, to its two largest units. */
 export function span(seconds) {
   const s = Math.round(Math.abs(seconds));

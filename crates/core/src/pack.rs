@@ -1,5 +1,6 @@
 //! Datasets, and the immutable packs in which they are kept and moved.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{Hash, NodeId, PackId, PlanId, RunId, TaskId};
 use crate::ledger::estimates::Factor;
-use crate::time::Millis;
+use crate::time::{Millis, SECOND};
 
 /// Raw data of this priority or more does not wait for company, and travels ahead of inputs.
 const URGENT_PRIORITY: u8 = 8;
@@ -61,6 +62,22 @@ pub struct Item {
     /// The pack that it was first stored in, if it has been moved from there. With the name, that
     /// tells one put from another.
     pub born: Option<PackId>,
+    /// When it was put, or its run ended. Up to disk format 1.5 that was not recorded.
+    pub made: Option<Stamp>,
+}
+
+/// A second of mission time by one node's wall clock. It is for people, and no node may act on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(NonZeroU32);
+
+impl Stamp {
+    pub fn at(time: Millis) -> Option<Self> {
+        NonZeroU32::new(u32::try_from(time / SECOND + 1).ok()?).map(Self)
+    }
+
+    pub fn time(self) -> Millis {
+        Millis::from(self.0.get() - 1) * SECOND
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +99,7 @@ struct EncodedItem<N, O> {
     origin: O,
 }
 
-/// An item's origin and birth as they are stored and sent. What is absent takes no room.
+/// An item's origin, birth and time as they are stored and sent. What is absent takes no room.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum EncodedOrigin<Attributes, Result> {
     Raw { attributes: Attributes },
@@ -92,12 +109,22 @@ pub(crate) enum EncodedOrigin<Attributes, Result> {
     MovedRaw(Attributes, PackId),
     MovedResult(Result, Option<Factor>, PackId),
     MovedLog(TaskId, RunId, PackId),
+    DatedRaw(Attributes, Option<PackId>, Stamp),
+    DatedResult(Result, Option<Factor>, Option<PackId>, Stamp),
+    DatedLog(TaskId, RunId, Option<PackId>, Stamp),
 }
 
 pub(crate) type OwnedOrigin = EncodedOrigin<Attributes, Lineage>;
 
 impl Item {
     pub(crate) fn encoded_origin(&self) -> EncodedOrigin<&Attributes, &Lineage> {
+        if let Some(stamp) = self.made {
+            return match &self.origin {
+                Origin::Raw { attributes } => EncodedOrigin::DatedRaw(attributes, self.born, stamp),
+                Origin::Result(it) => EncodedOrigin::DatedResult(it, it.runtime, self.born, stamp),
+                &Origin::Log { task, run } => EncodedOrigin::DatedLog(task, run, self.born, stamp),
+            };
+        }
         match (&self.origin, self.born) {
             (Origin::Raw { attributes }, None) => EncodedOrigin::Raw { attributes },
             (Origin::Raw { attributes }, Some(born)) => EncodedOrigin::MovedRaw(attributes, born),
@@ -115,16 +142,23 @@ impl Item {
 
     pub(crate) fn decoded(name: Box<str>, blob: Blob, origin: OwnedOrigin) -> Self {
         let result = |made, runtime| Origin::Result(Lineage { runtime, ..made });
-        let (origin, born) = match origin {
-            EncodedOrigin::Raw { attributes } => (Origin::Raw { attributes }, None),
-            EncodedOrigin::UntimedResult(made) => (result(made, None), None),
-            EncodedOrigin::Log { task, run } => (Origin::Log { task, run }, None),
-            EncodedOrigin::Result(made, runtime) => (result(made, Some(runtime)), None),
-            EncodedOrigin::MovedRaw(attributes, born) => (Origin::Raw { attributes }, Some(born)),
-            EncodedOrigin::MovedResult(made, runtime, born) => (result(made, runtime), Some(born)),
-            EncodedOrigin::MovedLog(task, run, born) => (Origin::Log { task, run }, Some(born)),
+        let (raw, log) =
+            (|attributes| Origin::Raw { attributes }, |task, run| Origin::Log { task, run });
+        let (origin, born, made) = match origin {
+            EncodedOrigin::Raw { attributes } => (raw(attributes), None, None),
+            EncodedOrigin::UntimedResult(it) => (result(it, None), None, None),
+            EncodedOrigin::Log { task, run } => (log(task, run), None, None),
+            EncodedOrigin::Result(it, runtime) => (result(it, Some(runtime)), None, None),
+            EncodedOrigin::MovedRaw(attributes, born) => (raw(attributes), Some(born), None),
+            EncodedOrigin::MovedResult(it, runtime, born) => {
+                (result(it, runtime), Some(born), None)
+            }
+            EncodedOrigin::MovedLog(task, run, born) => (log(task, run), Some(born), None),
+            EncodedOrigin::DatedRaw(attributes, born, at) => (raw(attributes), born, Some(at)),
+            EncodedOrigin::DatedResult(it, took, born, at) => (result(it, took), born, Some(at)),
+            EncodedOrigin::DatedLog(task, run, born, at) => (log(task, run), born, Some(at)),
         };
-        Self { name, blob, origin, born }
+        Self { name, blob, origin, born, made }
     }
 }
 
@@ -165,7 +199,7 @@ pub struct Provisional {
 
 impl Item {
     pub fn new(name: impl Into<Box<str>>, blob: Blob, origin: Origin) -> Self {
-        Self { name: name.into(), blob, origin, born: None }
+        Self { name: name.into(), blob, origin, born: None, made: None }
     }
 
     /// The pack that it was first stored in, given the one that it lies in.

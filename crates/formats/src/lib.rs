@@ -20,6 +20,7 @@ pub mod values;
 
 pub use fleet::bundle::{BUNDLE, bundled_folders, parse_kind};
 pub use fleet::{MAX_NODES, parse_fleet, parse_new_fleet, read_fleet};
+pub use plan::times::{parse_mission_time, show_mission_time};
 pub use plan::{explain_output, parse_compact_plan, parse_plan, read_plan};
 pub use scenario::Scenario;
 pub use source::{Error, Source};

@@ -149,6 +149,10 @@ pub struct DatasetsQuery {
     pub prefix: String,
     /// A JSON object of strings: only datasets that have all these attributes.
     pub attributes: Option<String>,
+    /// Only datasets whose `made_s` is this or later.
+    pub since_s: Option<f64>,
+    /// Only datasets whose `made_s` is earlier than this.
+    pub before_s: Option<f64>,
     /// Only datasets that are not known to be on two nodes.
     #[serde(default)]
     pub unsaved: bool,
@@ -371,6 +375,10 @@ pub struct Dataset {
     #[serde(default)]
     pub empty: bool,
     pub origin: Origin,
+    /// When it was put or its run ended, in whole seconds since the mission's start by that node's
+    /// wall clock. Absent if the clock had lost its time, or if a release up to 0.4.0 stored it.
+    #[serde(default)]
+    pub made_s: Option<f64>,
     /// The ids of the plans whose tasks made the copies on the answering node.
     #[serde(default)]
     pub plans: BTreeSet<String>,

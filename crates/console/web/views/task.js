@@ -20,7 +20,7 @@ import {
 } from "../parts.js";
 import { href, hrefWith } from "../route.js";
 import { selectFor } from "../selection.js";
-import { RETRIABLE, count, due, size, span } from "../words.js";
+import { RETRIABLE, count, due, missionTime, size, span } from "../words.js";
 
 const SHOWN_INPUTS = 12;
 const SHOWN_LOGS = 8;
@@ -156,6 +156,7 @@ async function outputCard(source, dataset, isForeign) {
         place ? "Another pack" : "Kept by",
         keepers.length ? keepers.map((keeper) => h("div", peer(keeper))) : unkept(released),
       ]),
+      ["Made", dataset.made_s == null ? "not recorded" : missionTime(dataset.made_s)],
       ["Hash", h("code", dataset.hash)],
       ...Object.entries(dataset.attributes).map(([key, value]) => [named(key), named(value)]),
     ]),

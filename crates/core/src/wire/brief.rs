@@ -133,7 +133,7 @@ impl<'de> Deserialize<'de> for Brief {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pack::Origin;
+    use crate::pack::{Origin, Stamp};
 
     #[test]
     fn only_the_senders_hashes_complete_a_brief() {
@@ -143,6 +143,7 @@ mod tests {
             blob: Blob { hash, size: 1, tree: false },
             origin: Origin::Raw { attributes: [].into() },
             born: None,
+            made: Stamp::at(90_000),
         };
         let label = Label { to: Vec::new(), priority: 0, due: None };
         let whole = Manifest { id: PackId::default(), label, items: hashes.map(item).into() };

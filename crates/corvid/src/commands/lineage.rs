@@ -28,6 +28,7 @@ pub fn run(args: Args) -> Outcome {
                 Some(dataset) => {
                     text.field("hash", &dataset.hash);
                     text.field("state", output::standing(dataset));
+                    text.field("made", output::made(dataset));
                 }
                 None => {
                     text.field("state", format!("{}, not on this node", lineage.state.as_str()))

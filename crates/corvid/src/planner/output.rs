@@ -275,3 +275,7 @@ fn bar(total: Option<u64>, template: &str) -> ProgressBar {
     bar.enable_steady_tick(Duration::from_millis(200));
     bar
 }
+
+pub fn made(dataset: &corvid_api::Dataset) -> String {
+    dataset.made_s.map_or("-".into(), |at| corvid_formats::show_mission_time((at * 1e3) as u64))
+}

@@ -7,6 +7,7 @@ mod gates;
 mod outputs;
 mod revisions;
 mod tags;
+mod times;
 
 use corvid_harness::Links;
 

@@ -25,7 +25,10 @@ pub async fn datasets(
 ) -> Answer<Page<Dataset>> {
     let limit = extract::page_size(query.limit)?;
     let attributes = extract::attributes(query.attributes.as_deref())?;
-    let filter = Filter { prefix: query.prefix, attributes, unsaved: query.unsaved };
+    let since = query.since_s.map(|it| extract::millis("since_s", it)).transpose()?;
+    let before = query.before_s.map(|it| extract::millis("before_s", it)).transpose()?;
+    let made = since.or(before).map(|_| since.unwrap_or(0)..before.unwrap_or(u64::MAX));
+    let filter = Filter { prefix: query.prefix, attributes, unsaved: query.unsaved, made };
     let after = query.after.unwrap_or_default();
     let search = move |catalog: Catalog, _: &_| {
         let (names, filter) = (catalog.names(&filter, &after, limit), Arc::new(filter));

@@ -261,6 +261,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         tree: item.blob.tree,
         empty: dataset.is_empty_result(),
         origin,
+        made_s: item.made.map(|stamp| seconds(stamp.time())),
         plans: copies
             .iter()
             .filter_map(|copy| Some(copy.item.lineage()?.task.plan.to_string()))

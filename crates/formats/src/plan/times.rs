@@ -25,7 +25,6 @@ pub(super) struct MissionTime {
 }
 
 impl MissionTime {
-    /// Reads `sol 12`, `sol 12 06:00` or `day 3 06:00 + 90s`.
     pub fn parse(text: &str) -> Result<Self, String> {
         let malformed = || format!("{text:?} is not a mission time, such as \"sol 12 06:00\"");
         let (day, rest) = split_day(text).ok_or_else(malformed)?;
@@ -67,6 +66,17 @@ impl Start {
     }
 }
 
+/// Reads `sol 12`, `sol 12 06:00` or `day 3 06:00 + 90s`.
+pub fn parse_mission_time(text: &str) -> Result<Millis, String> {
+    MissionTime::parse(text).map(|time| time.since_epoch)
+}
+
+/// The last minute that has begun by then, as `sol 12 06:00`.
+pub fn show_mission_time(time: Millis) -> String {
+    let minutes = ((time % SOL + 1) * MINUTES_A_DAY - 1) / SOL;
+    format!("sol {} {:02}:{:02}", time / SOL, minutes / 60, minutes % 60)
+}
+
 /// The length of the day that the text's first word names, and the rest.
 fn split_day(text: &str) -> Option<(Millis, &str)> {
     let (word, rest) = text.trim_start().split_at_checked(3)?;
@@ -94,6 +104,16 @@ pub(crate) fn parse_time_of_day(text: &str, day: Millis) -> Result<Millis, Strin
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mission_time_is_shown_as_it_is_written() {
+        for minute in 0..MINUTES_A_DAY {
+            let text = format!("sol 12 {:02}:{:02}", minute / 60, minute % 60);
+            let time = parse_mission_time(&text).unwrap();
+            assert_eq!(show_mission_time(time), text);
+            assert_ne!(show_mission_time(time - 1), text);
+        }
+    }
 
     #[test]
     fn a_deadline_counts_from_the_start_however_it_is_written() {

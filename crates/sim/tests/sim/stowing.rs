@@ -64,6 +64,11 @@ fn stowed_items_are_read_listed_fetched_and_stay_bound_after_a_restart() -> Outc
     world.put_now(archive, "raw/10a", MB)?;
     let page = look(&world, archive).catalog().names(&Filter::default(), "raw/1", 3);
     assert_eq!(page, ["raw/10", "raw/10a", "raw/11"]);
+    let made_in = |span| {
+        let filter = Filter { made: Some(span), ..Filter::default() };
+        look(&world, archive).catalog().names(&filter, "", usize::MAX).len()
+    };
+    assert_eq!([0..SOL / 2, SOL / 2..SOL].map(made_in), [2 * FRAMES, 1]);
 
     let [maker] = world.ids(["rover-1"]);
     world.cut(maker, home);

@@ -38,6 +38,7 @@ impl Sample {
                 blob: Blob { hash, size: size as u64, tree: false },
                 origin: Origin::Raw { attributes: Box::default() },
                 born: None,
+                made: None,
             }
         };
         let items = sizes.iter().enumerate().map(item).collect();

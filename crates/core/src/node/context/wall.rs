@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::fleet::Role;
 use crate::ids::NodeId;
+use crate::pack::Stamp;
 use crate::time::{HOUR, MINUTE, Millis};
 
 /// Wall clocks that differ by less than this are left alone. Links have delays, too.
@@ -72,6 +73,11 @@ impl WallClock {
     /// Whether the clock has lost its time, as after a flat battery, and nobody has corrected it.
     pub fn is_reset(&self) -> bool {
         self.mission_time(0) == 0 && self.on_disk.is_some()
+    }
+
+    /// The time for a new dataset. None is better than one that is known to be wrong.
+    pub fn stamp(&self, now: Millis) -> Option<Stamp> {
+        Stamp::at(self.mission_time(now)).filter(|_| !self.is_reset())
     }
 
     /// Whether a neighbour's clock bears mission time out.

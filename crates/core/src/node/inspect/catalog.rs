@@ -2,6 +2,7 @@
 //! node's thread, and give names that the node is then asked about.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -10,6 +11,7 @@ use super::Inspector;
 use crate::ids::{NameKey, PackId};
 use crate::ledger::copies::PackCell;
 use crate::pack::{Item, Origin, SharedManifest};
+use crate::time::Millis;
 use crate::vault::{Entry, PackSet, Vault};
 
 /// The stored packs. Cheap to take.
@@ -30,6 +32,8 @@ pub struct Filter {
     pub prefix: String,
     pub attributes: BTreeMap<String, String>,
     pub unsaved: bool,
+    /// In mission time. A dataset without a time is in no span.
+    pub made: Option<Range<Millis>>,
 }
 
 impl Inspector<'_> {
@@ -77,7 +81,10 @@ impl Filter {
             _ => &[],
         };
         let has = |(key, value)| attributes.iter().any(|pair| (&pair.0, &pair.1) == (key, value));
-        self.admits_name(&item.name) && self.attributes.iter().all(has)
+        let is_in = |span: &Range<Millis>| item.made.is_some_and(|it| span.contains(&it.time()));
+        self.admits_name(&item.name)
+            && self.made.as_ref().is_none_or(is_in)
+            && self.attributes.iter().all(has)
     }
 
     fn admits_name(&self, name: &str) -> bool {
@@ -128,14 +135,14 @@ impl Catalog {
         entries.into_iter().flatten().filter(|&(_, pack)| self.stowed.contains(pack))
     }
 
-    /// `read` holds the matching names of each pack whose manifest has been read for its attributes.
+    /// `read` holds the matching names of each pack whose manifest has had to be read.
     fn admits(
         &self,
         filter: &Filter,
         (name, pack): &Entry,
         read: &mut FxHashMap<PackId, BTreeSet<NameKey>>,
     ) -> bool {
-        if filter.attributes.is_empty() {
+        if filter.attributes.is_empty() && filter.made.is_none() {
             return filter.admits_name(name);
         }
         let matching = read.entry(*pack).or_insert_with(|| {

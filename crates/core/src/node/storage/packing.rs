@@ -148,7 +148,7 @@ impl StorageMut<'_> {
             }
             return Ok(());
         };
-        let item = Item::new(name, blob, origin);
+        let item = Item { made: self.cx.wall.stamp(self.cx.now), ..Item::new(name, blob, origin) };
         let label = Label { to: Vec::new(), priority, due: None };
         if let Admission::StandBy(first) = admission {
             self.add_to_open(&Stream::Standby(first), item, label, bytes);

@@ -414,7 +414,8 @@ impl WorkMut<'_> {
             let runtime = runtime.filter(|_| is_typical);
             (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
-        self.storage_mut().append(Item::new(name, blob, origin), label, bytes);
+        let item = Item { made: self.cx.wall.stamp(self.cx.now), ..Item::new(name, blob, origin) };
+        self.storage_mut().append(item, label, bytes);
         self.review_duties(task.plan, task.alone());
         if !failed && is_typical {
             self.measure_run(task, ran, size);
