@@ -11,13 +11,22 @@ of contacts. Landers never fill, no disk is lost, and results take no room on di
 Releases are left out, so a fleet can do better by deleting data that never left its rovers.
 """
 
-import argparse
 import json
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
 
-from roofline import MEGABYTE, MINUTE, Contact, Program, Row, directed, volumes
+from roofline import (
+    BAD_INPUT,
+    MEGABYTE,
+    MINUTE,
+    Contact,
+    Program,
+    Row,
+    directed,
+    parser_with_step,
+    volumes,
+)
 
 
 @dataclass(frozen=True)
@@ -56,16 +65,7 @@ def least_refused(
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument(
-        "--step",
-        type=int,
-        default=60,
-        metavar="MINUTES",
-        help="shorter is tighter, and slower",
-    )
+    parser = parser_with_step(__doc__, 60)
     args = parser.parse_args()
     if args.step < 1:
         parser.error("--step must be at least 1")
@@ -76,9 +76,7 @@ def main() -> None:
         contacts = directed(workload["contacts"])
         steps = int(workload["end_s"] // step_s) + 1
     except (ValueError, KeyError, TypeError):
-        parser.error(
-            "expected the output of `corvid ceiling SCENARIO --workload` as input"
-        )
+        parser.error(BAD_INPUT)
     raw = sum(size for disk in disks for _, size in disk.arrivals) / MEGABYTE
     refused = least_refused(disks, contacts, steps, step_s)
     print(json.dumps({"raw_mb": round(raw), "least_refused_mb": round(refused)}))

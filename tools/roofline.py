@@ -326,17 +326,25 @@ class Roofline:
         )
 
 
-def main() -> None:
+BAD_INPUT = "expected the output of `corvid ceiling SCENARIO --workload` as input"
+
+
+def parser_with_step(description: str | None, minutes: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
         "--step",
         type=int,
-        default=30,
+        default=minutes,
         metavar="MINUTES",
         help="shorter is tighter, and slower",
     )
+    return parser
+
+
+def main() -> None:
+    parser = parser_with_step(__doc__, 30)
     parser.add_argument(
         "--standing", action="store_true", help="every node knows every plan"
     )
@@ -346,9 +354,7 @@ def main() -> None:
     try:
         roofline = Roofline(sys.stdin.read(), args.step * MINUTE, args.standing)
     except (ValueError, KeyError, TypeError):
-        parser.error(
-            "expected the output of `corvid ceiling SCENARIO --workload` as input"
-        )
+        parser.error(BAD_INPUT)
     ceiling = sum(tasks.possible for tasks in roofline.classes)
     bound = min(roofline.bound(), ceiling)
     print(json.dumps({"on_time_ceiling": ceiling, "on_time_roofline": bound}))

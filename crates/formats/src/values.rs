@@ -125,7 +125,3 @@ pub fn show_duration(duration: Millis) -> String {
 pub fn show_size(bytes: u64) -> String {
     SIZE.show(bytes)
 }
-
-pub fn show_rate(bps: u64) -> String {
-    RATE.show(bps)
-}

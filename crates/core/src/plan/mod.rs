@@ -5,6 +5,7 @@
 //! written a row a task has nothing to gain from that, and is [kept as a table](Draft::into_compact).
 
 mod axis;
+mod bounds;
 mod check;
 mod compile;
 mod def;
@@ -12,6 +13,7 @@ mod deriving;
 mod dozing;
 mod draft;
 mod editions;
+mod error;
 mod files;
 mod gates;
 mod graph;
@@ -30,22 +32,25 @@ mod register;
 mod repeat;
 mod revisions;
 mod rows;
+mod search;
 mod table;
 mod template;
 
 use std::collections::BTreeSet;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::bounds::*;
 use self::compile::Compiler;
 pub use self::def::{BlockDef, PlanDef, Values};
 pub use self::deriving::Series;
 pub use self::dozing::Dozing;
 pub use self::draft::Draft;
 pub use self::editions::{Coverage, Edition, Editions, MAX_EDITIONS, Occasion, Supply};
+pub use self::error::PlanError;
 pub use self::files::INTO_FOLDER;
 pub use self::gates::{Gate, MAX_FINDING_BYTES, Rating, Test, Threshold};
 use self::graph::Needs;
@@ -71,34 +76,8 @@ use crate::ids::{Hash, NodeId};
 use crate::packed;
 use crate::time::Millis;
 
-/// The most tasks in a plan, and the most strings that one template may stand for.
-pub const MAX_TASKS: u32 = 20_000_000;
-/// The most inputs of one task.
-pub const MAX_INPUTS: u32 = 1_000_000;
-/// The most inputs of a task that is submitted now. Its result lists them all, in one message.
-pub const MAX_LISTED_INPUTS: u32 = 200_000;
 /// A task with more inputs than this is wide.
 pub const NARROW_INPUTS: u32 = 256;
-/// The most inputs of all a plan's wide tasks together. Their results can come far faster than a
-/// node can put their lists out of memory, and each input takes about 60 bytes.
-pub const MAX_WIDE_INPUTS: u64 = 5_000_000;
-/// The most inputs and deliveries of all a plan's tasks together.
-pub const MAX_PLAN_EDGES: u64 = 200_000_000;
-/// The most `deliver` nodes of one task.
-pub const MAX_DELIVERIES: u32 = 65_535;
-/// The longest name of a dataset, a node or a plan.
-pub const MAX_NAME_BYTES: usize = 255;
-/// The longest argument of a task.
-pub const MAX_ARG_BYTES: usize = 65_536;
-/// The most variables in a block, and the most holes in a template.
-pub const MAX_HOLES: usize = 16;
-/// The largest plan, encoded but not compressed.
-pub const MAX_PLAN_BYTES: usize = 128 << 20;
-/// The longest runtime or deadline: a century, so that sums of times cannot overflow.
-pub const MAX_SPAN: Millis = 100 * 365 * 86_400_000;
-/// The largest estimate of an output, so that a plan's total cannot overflow.
-pub const MAX_OUTPUT_BYTES: u64 = 500_000_000_000;
-pub const MAX_PRIORITY: u8 = 9;
 pub const DEFAULT_PRIORITY: u8 = 5;
 /// The most pairs of templates that are compared to index a plan.
 const MAX_COMPARISONS: u32 = 20_000_000;
@@ -142,33 +121,6 @@ fn cut_by_block<'p>(
         at = range.end;
         Some((range, block))
     })
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{cause}")]
-pub struct PlanError {
-    pub block: Option<usize>,
-    /// The key at fault, as a plan file spells it.
-    pub key: Option<&'static str>,
-    pub cause: String,
-}
-
-impl PlanError {
-    fn of_plan(cause: String) -> Self {
-        Self { block: None, key: None, cause }
-    }
-
-    fn damaged(cause: &str) -> Self {
-        Self::of_plan(format!("damaged plan: {cause}"))
-    }
-
-    fn of_key(key: &'static str, cause: impl ToString) -> Self {
-        Self { block: None, key: Some(key), cause: cause.to_string() }
-    }
-
-    fn in_block(self, block: usize) -> Self {
-        Self { block: Some(block), ..self }
-    }
 }
 
 /// A block's strings. Its tasks count through the combinations, and within each through the
@@ -405,131 +357,6 @@ impl Plan {
         }
         let (templates, combination, _) = self.locate(task);
         templates.deliver(combination, &self.nodes)
-    }
-
-    /// The task whose output has this name.
-    pub fn producer(&self, name: &str) -> Option<u32> {
-        let mut first = None;
-        self.producers(name, |task| first = Some(task.min(first.unwrap_or(task))));
-        first
-    }
-
-    /// A name that both plans give to an output, if there is one.
-    pub fn shared_output(&self, other: &Self) -> Option<String> {
-        if let (Some(own), Some(other)) = (&self.table, &other.table) {
-            return own.shared_name(other).map(Into::into);
-        }
-        let mut pairs = [(self, other), (other, self)];
-        pairs.sort_by_key(|(plan, _)| plan.task_count());
-        if let Some((table, plan, other)) =
-            pairs.iter().find_map(|(plan, other)| Some((plan.table.as_ref()?, plan, other)))
-        {
-            let mut names = (0..plan.task_count()).map(|task| table.name(task));
-            return names.find(|name| other.producer(name).is_some()).map(Into::into);
-        }
-        let suspect = |(block, templates): &(&Block, &Templates)| {
-            // Whichever is fewer: the block's names to look up, or templates to compare it with.
-            block.tasks.len() <= other.templates.len()
-                || other.templates.iter().any(|o| overlap::may_overlap(&templates.name, &o.name))
-        };
-        let tasks = self.blocks.iter().zip(&self.templates).filter(suspect);
-        let mut names = tasks.flat_map(|(block, _)| block.tasks.clone()).map(|t| self.name(t));
-        names.find(|name| other.producer(name).is_some())
-    }
-
-    /// Calls `found(tasks, position)` for every place where the name is an input.
-    pub fn consumers(&self, name: &str, mut found: impl FnMut(Range<u32>, u32)) {
-        if let Some(table) = &self.table {
-            return table.consumers(name, found);
-        }
-        for (block, slot) in self.inputs.candidates(name) {
-            let templates = &self.templates[block as usize];
-            let (first, input) = &templates.inputs[slot as usize];
-            input.matches(name, |combinations, variant| {
-                let task = |combination| self.task(block, combination, 0);
-                found(task(combinations.start)..task(combinations.end), first + variant);
-            });
-        }
-    }
-
-    /// The tasks whose names may be in a set. `has_under` tells whether any of the set starts with a
-    /// prefix, which rules out a new sol's blocks without a look at each name.
-    pub fn tasks_among(&self, has_under: impl Fn(&str) -> bool) -> Vec<Range<u32>> {
-        let may_be =
-            |&k: &usize| self.table.is_some() || self.templates[k].name.may_be_among(&has_under);
-        (0..self.blocks.len()).filter(may_be).map(|k| self.blocks[k].tasks.clone()).collect()
-    }
-
-    /// The same for the positions of the inputs of this task's block.
-    pub fn inputs_among(&self, task: u32, has_under: impl Fn(&str) -> bool) -> Vec<u32> {
-        if self.table.is_some() {
-            return (0..self.block(task).input_count).collect();
-        }
-        let inputs = self.locate(task).0.inputs.iter();
-        let inputs = inputs.filter(|(_, input)| input.may_be_among(&has_under));
-        inputs.flat_map(|(first, input)| *first..first + input.variants()).collect()
-    }
-
-    /// The name of some task that starts with this.
-    pub fn output_under(&self, prefix: &str) -> Option<String> {
-        if let Some(table) = &self.table {
-            return table.names_under(prefix).next();
-        }
-        self.templates.iter().find_map(|block| block.name.first_under(prefix))
-    }
-
-    /// Those of these tasks whose names start with `prefix`.
-    pub fn named_under(&self, prefix: &str, tasks: Range<u32>) -> impl Iterator<Item = u32> {
-        let mut text = String::new();
-        tasks.filter(move |&task| {
-            if let Some(table) = &self.table {
-                return table.name(task).starts_with(prefix);
-            }
-            let (Templates { name, .. }, combination, variant) = self.locate(task);
-            name.head.starts_with(prefix)
-                || prefix.starts_with(&name.head) && {
-                    text.clear();
-                    name.write(combination, variant, &mut text);
-                    text.starts_with(prefix)
-                }
-        })
-    }
-
-    /// The name of some input that starts with this.
-    pub fn input_under(&self, prefix: &str) -> Option<String> {
-        if let Some(table) = &self.table {
-            return table.inputs_under(prefix).next();
-        }
-        let mut inputs = self.templates.iter().flat_map(|block| &block.inputs);
-        inputs.find_map(|(_, input)| input.first_under(prefix))
-    }
-
-    /// The names of all inputs that start with this.
-    pub fn inputs_under(&self, prefix: &str) -> BTreeSet<String> {
-        if let Some(table) = &self.table {
-            return table.inputs_under(prefix).collect();
-        }
-        let mut names = BTreeSet::new();
-        for (_, input) in self.templates.iter().flat_map(|block| &block.inputs) {
-            let _ = input.starting_with(prefix, &mut |name| {
-                names.insert(name.to_owned());
-                ControlFlow::<()>::Continue(())
-            });
-        }
-        names
-    }
-
-    /// Gives the tasks with this name, which are one at most in a plan that passed its check.
-    fn producers(&self, name: &str, mut found: impl FnMut(u32)) {
-        if let Some(table) = &self.table {
-            return table.producers(name).for_each(found);
-        }
-        for block in self.names.candidates(name) {
-            self.templates[block as usize].name.matches(name, |combinations, variant| {
-                // Two of a run are enough to show that the name is used twice.
-                combinations.take(2).for_each(|c| found(self.task(block, c, variant)));
-            });
-        }
     }
 
     fn task(&self, block: u32, combination: u32, variant: u32) -> u32 {

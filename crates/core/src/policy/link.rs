@@ -19,11 +19,6 @@ impl Link {
     pub fn time_for(&self, bytes: u64) -> Millis {
         bytes.saturating_mul(SECOND) / self.bytes_per_s
     }
-
-    /// What the rest of the contact is likely to carry.
-    pub fn bytes_left(&self) -> u64 {
-        self.bytes_per_s.saturating_mul(self.left) / SECOND
-    }
 }
 
 /// What a node has seen of its own contacts.

@@ -1,23 +1,25 @@
 mod following;
+mod listing;
+mod writing;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::io::{self, IsTerminal, Seek, Write};
+use std::io::{self, IsTerminal, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use corvid_api::{
-    Client, Code, Content, DatasetsQuery, Edition, Error, GetQuery, NameQuery, Origin, Page, Part,
-    PlanQuery, ReadOutcome, ReadRequest, State, Task, TaskState, TasksQuery, ViewQuery, limits,
-    words,
+    Client, Code, Content, Edition, Error, GetQuery, NameQuery, Part, TaskState, ViewQuery, words,
 };
 use corvid_core::plan::INTO_FOLDER;
 use corvid_core::time::Millis;
 use corvid_formats::values::show_size;
 use serde::Serialize;
 
+use self::listing::{Row, list_all, parts};
+use self::writing::{Layout, Writer};
 use crate::exit::{Exit, Outcome};
 use crate::planner::download;
-use crate::planner::drafts::{self, Draft, Drafts};
+use crate::planner::drafts::{self, Drafts};
 use crate::planner::output::{self, Output};
 use crate::planner::patience::Patience;
 use crate::planner::{self, Connection, Freshness};
@@ -233,120 +235,6 @@ struct Report {
     failures: Vec<String>,
 }
 
-struct Row {
-    name: String,
-    state: TaskState,
-    /// It is on other nodes, and stays there unless it is asked for.
-    needs_request: bool,
-    /// A revision has replaced or dropped it.
-    is_replaced: bool,
-    is_doubted: bool,
-}
-
-impl Row {
-    fn of(task: Task, part: Option<&Part>) -> Self {
-        Self {
-            needs_request: task.on_request && !task.here,
-            is_replaced: part.is_some_and(|part| !part.has(&task)),
-            is_doubted: task.withdrawn || task.flagged,
-            state: task.state,
-            name: task.name,
-        }
-    }
-}
-
-/// Where a result goes can depend on any other name, so all are listed first.
-async fn list_all(client: &Client, args: &Args, parts: &[Part]) -> anyhow::Result<Vec<Vec<Row>>> {
-    let mut pages = Vec::new();
-    for part in parts.iter().map(Some).chain(parts.is_empty().then_some(None)) {
-        let mut after = None;
-        loop {
-            let Page { rows, next } = list(client, args, part, after).await?;
-            pages.push(rows);
-            after = next;
-            if after.is_none() {
-                break;
-            }
-        }
-    }
-    Ok(pages)
-}
-
-/// The plans that have the latest tasks, if those are asked for.
-async fn parts(client: &Client, output: Output, args: &Args) -> anyhow::Result<Vec<Part>> {
-    let Some(plan) = args.plan.clone() else {
-        let flaw = || Exit::BadInput.because(anyhow!("--latest needs a name or --plan"));
-        return if args.latest { Err(flaw()) } else { Ok(Vec::new()) };
-    };
-    await_plan(client, args, &plan).await?;
-    let revisions = client.revisions(&PlanQuery { plan, stale: args.freshness.stale }).await;
-    if args.latest {
-        return Ok(revisions?.answer.parts);
-    } else if let Err(fork) = &revisions
-        && fork.code() == Some(Code::Ambiguous)
-    {
-        output.note(format!("warning: {fork}"));
-    } else if revisions.is_ok_and(|view| !view.answer.names().is_empty()) {
-        output.note("Revisions have replaced some of these results; --latest writes those.");
-    }
-    Ok(Vec::new())
-}
-
-/// The tasks of the part or the plan, or else the datasets on the node. Raw data is as final as an
-/// accepted result.
-async fn list(
-    client: &Client,
-    args: &Args,
-    part: Option<&Part>,
-    after: Option<String>,
-) -> anyhow::Result<Page<Row>> {
-    let (prefix, limit) = (args.prefix.clone().unwrap_or_default(), Some(limits::ITEMS));
-    let stale = args.freshness.stale;
-    if let Some(plan) = part.map(|part| &part.plan).or(args.plan.as_ref()).cloned() {
-        let query = TasksQuery { plan, prefix, after, limit, stale, ..TasksQuery::default() };
-        let Page { mut rows, next } = client.tasks(&query).await?.answer;
-        // A revision has tasks of other plans too.
-        rows.retain(|task| part.is_none_or(|part| part.tag.is_empty() || part.has(task)));
-        return Ok(Page { rows: rows.into_iter().map(|task| Row::of(task, part)).collect(), next });
-    }
-    let query = DatasetsQuery { prefix, after, limit, stale, ..DatasetsQuery::default() };
-    let Page { rows, next } = client.datasets(&query).await?.answer;
-    // A flagged name has a row for each of its sides.
-    let names = rows.chunk_by(|a, b| a.name == b.name).map(|sides| {
-        let is_final =
-            sides.iter().any(|it| it.origin != Origin::Result || it.state == State::Accepted);
-        let state = if is_final { TaskState::Accepted } else { TaskState::Local };
-        Row {
-            name: sides[0].name.clone(),
-            state,
-            needs_request: false,
-            is_replaced: false,
-            is_doubted: false,
-        }
-    });
-    Ok(Page { rows: names.collect(), next })
-}
-
-/// A node cannot tell a mistyped plan from one that is on its way, so that is waited for as data is.
-async fn await_plan(client: &Client, args: &Args, plan: &str) -> anyhow::Result<()> {
-    let (plan, stale) = (plan.to_owned(), args.freshness.stale);
-    let query = TasksQuery { plan, limit: Some(1), stale, ..TasksQuery::default() };
-    let mut patience = Patience::new(Some(args.timeout));
-    loop {
-        match client.tasks(&query).await {
-            Err(Error::Refused(mut problem))
-                if matches!(problem.code, Code::Unknown | Code::NotHere) =>
-            {
-                if !patience.pause().await {
-                    problem.code = Code::NotHere;
-                    return Err(problem.into());
-                }
-            }
-            answer => return Ok(answer.map(drop)?),
-        }
-    }
-}
-
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
     let parts = parts(client, output, args).await?;
     let report = match args.plan.as_ref().filter(|_| args.follow) {
@@ -486,153 +374,4 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             text.line(format!("{count} {what}"));
         }
     })
-}
-
-const PROVISIONAL: &str = ".provisional";
-
-/// Gives each result a path of its own, though `site` and `site/0` can both be names.
-struct Layout {
-    /// Folders of results, and the names that look like those of provisional results.
-    taken: HashSet<String>,
-    /// Added to a name whose path is taken. No name holds it.
-    suffix: String,
-    /// The endings of revisions' names, which paths do without.
-    tags: Vec<String>,
-}
-
-impl Layout {
-    fn plain<'n>(&self, name: &'n str) -> &'n str {
-        self.tags.iter().find_map(|tag| name.strip_suffix(tag)).unwrap_or(name)
-    }
-
-    fn add(&mut self, name: &str) {
-        let name = self.plain(name);
-        self.taken.extend(name.match_indices('/').map(|(at, _)| format!("{}/", &name[..at])));
-        self.taken.extend(name.ends_with(PROVISIONAL).then(|| name.to_owned()));
-        while name.contains(&self.suffix) {
-            self.suffix.push('_');
-        }
-    }
-
-    /// Also tells whether the result had to make way.
-    fn path(&self, name: &str, provisional: bool) -> (String, bool) {
-        let name = self.plain(name);
-        let state = if provisional { PROVISIONAL } else { "" };
-        let path = format!("{name}{state}");
-        if self.taken.contains(&format!("{path}/")) || provisional && self.taken.contains(&path) {
-            return (format!("{name}{}{state}", self.suffix), true);
-        }
-        (path, false)
-    }
-}
-
-/// Writes results under a folder, and keeps count.
-struct Writer<'a> {
-    client: &'a Client,
-    args: &'a Args,
-    folder: &'a Path,
-    layout: Layout,
-    drafts: Drafts,
-    report: Report,
-    done: Vec<(String, bool)>,
-}
-
-impl Writer<'_> {
-    /// Returns the names that are not on the node.
-    async fn write(&mut self, mut names: Vec<String>) -> anyhow::Result<Vec<String>> {
-        let (withdrawn, stale) = (self.args.withdrawn, self.args.freshness.stale);
-        let mut absent = Vec::new();
-        while !names.is_empty() {
-            let request = ReadRequest { names: std::mem::take(&mut names), withdrawn, stale };
-            let outcomes = self.client.read_batch(&request).await?;
-            let mut any_read = false;
-            for (name, (outcome, bytes)) in request.names.into_iter().zip(outcomes) {
-                let written = match outcome {
-                    ReadOutcome::Read(Content { empty: true, flagged, .. }) => {
-                        any_read = true;
-                        self.report.empty += 1;
-                        self.report.flagged += u64::from(flagged);
-                        self.expect_no_file(&name);
-                        self.done.extend(self.args.follow.then_some((name, true)));
-                        continue;
-                    }
-                    ReadOutcome::Read(content) => {
-                        any_read = true;
-                        self.save(&name, &content, async |draft| {
-                            download::verify(blake3::hash(&bytes), &content)?;
-                            Ok(draft.file.write_all(&bytes)?)
-                        })
-                        .await
-                    }
-                    ReadOutcome::Refused(problem) if problem.code != Code::TooLarge => {
-                        Err(Error::Refused(problem).into())
-                    }
-                    // The batch was full, so it goes in the next.
-                    ReadOutcome::Refused(_) if any_read => {
-                        names.push(name);
-                        continue;
-                    }
-                    ReadOutcome::Refused(_) => {
-                        let streamed = self.stream(&name).await;
-                        self.drafts.publish()?;
-                        streamed
-                    }
-                };
-                let Err(error) = written else { continue };
-                match error.downcast_ref::<Error>().and_then(Error::code) {
-                    Some(Code::NotHere | Code::Damaged) => absent.push(name),
-                    Some(Code::Withdrawn) => self.report.withdrawn += 1,
-                    Some(Code::CatchingUp) => return Err(error),
-                    _ if planner::is_outage(&error) => return Err(error),
-                    _ => self.report.failures.push(format!("{name}: {error:#}")),
-                }
-            }
-            self.drafts.publish()?;
-        }
-        Ok(absent)
-    }
-
-    /// Nothing tells an outdated result from a file of the planner's own, so neither is deleted.
-    fn expect_no_file(&mut self, name: &str) {
-        let path = self.folder.join(self.layout.path(name, false).0);
-        if self.args.latest && path.exists() {
-            let cause = "is no result of the plan as it now stands; delete it";
-            self.report.failures.push(format!("{} {cause}", path.display()));
-        }
-    }
-
-    async fn stream(&mut self, name: &str) -> anyhow::Result<()> {
-        let download = self.client.get(&self.args.query(name)).await?;
-        let content = download.content.clone();
-        self.save(name, &content, async |draft| download::drain(download, &mut draft.file).await)
-            .await
-    }
-
-    async fn save(
-        &mut self,
-        name: &str,
-        content: &Content,
-        fill: impl AsyncFnOnce(&mut Draft) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        // The name becomes a path, so it is checked here whatever the node says.
-        corvid_core::plan::check_name(name)?;
-        let (path, moved) = self.layout.path(name, content.provisional);
-        let path = self.folder.join(path);
-        let mut draft = self.drafts.begin(&path)?;
-        fill(&mut draft).await?;
-        self.drafts.finish(draft, content, self.args.force)?;
-        let former = self.folder.join(self.layout.plain(name));
-        if moved && !content.provisional && former.exists() {
-            self.drafts.publish()?;
-            drafts::remove_copy(&former, &path)?;
-        }
-        self.done.extend(self.args.follow.then(|| (name.to_owned(), false)));
-        self.report.moved += u64::from(moved);
-        self.report.flagged += u64::from(content.flagged);
-        match content.provisional {
-            true => self.report.provisional += 1,
-            false => self.report.accepted += 1,
-        }
-        Ok(())
-    }
 }

@@ -6,6 +6,7 @@ mod lore;
 mod room;
 mod sweeps;
 mod waybills;
+mod weighing;
 mod window;
 
 use std::collections::hash_map::Entry;
