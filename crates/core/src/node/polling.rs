@@ -15,6 +15,7 @@ impl Node {
         self.transport_mut().publish_waits_in_time();
         self.plans_mut().repeat_in_time();
         self.deliver();
+        self.storage_mut().take_up_queued();
         self.storage_mut().lend_in_time();
         self.deliver();
         self.storage_mut().repair_in_time();

@@ -10,6 +10,7 @@ impl Summary<'_> {
     pub fn load(&self) -> Load {
         let held = self.storage.room_held_for_repairs(self.cx, self.transport);
         let room_bytes = self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(held);
+        let least = self.storage.least_room(self.cx);
         Load {
             slots: if self.work.is_stalled(self.cx, self.storage) {
                 0
@@ -20,8 +21,8 @@ impl Summary<'_> {
             committed: self.work.committed_work(self.cx),
             lanes: self.work.agenda().lanes().collect(),
             undrained_bytes: self.storage.custody().undrained_bytes,
-            room_bytes,
-            result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
+            room_bytes: room_bytes.max(least),
+            result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult).max(least),
             figures: Figures::default()
                 .with(Figure::BudgetMinutes, self.work.budget_left(self.cx).map(|it| it / MINUTE)),
             runway: self.storage.runway(),

@@ -1,6 +1,7 @@
 //! Which bytes cross a link first, and that none wait for a chosen peer.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::{FaultKind, RawItem};
 use corvid_sim::{Script, Simulation};
@@ -312,5 +313,28 @@ fn a_rover_runs_its_bulky_work_first_and_keeps_what_a_link_could_carry() -> Outc
     assert!(count_on(&world, rover, "bulky", 8) >= 2);
     assert_eq!(count_on(&world, rover, "light", 8), 0);
     audited(world);
+    Ok(())
+}
+
+/// The carrier has room for two packs, and gets them far faster than it can pass them on.
+#[test]
+fn pinned_packs_do_not_drive_each_other_off_a_small_carrier() -> Outcome {
+    let mut world = Script::new().rovers(1, "100 MB").landers(3).start();
+    let [carrier, near, far, asker] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    let names = Vec::from_iter((0..8).map(|k| format!("raw/{k}")));
+    world.connect(near, far, FAST);
+    for name in &names {
+        world.put_now(near, name, 40 * MB)?;
+    }
+    world.run_for(MINUTE)?;
+    world.connect(near, carrier, FAST);
+    world.connect(carrier, asker, SLOW);
+    world.command(asker, Command::Pin { node: asker, names: names.clone(), keep: true })?;
+    // The slow link takes 171 minutes for them.
+    world.run_for(4 * HOUR)?;
+    assert_eq!(names.iter().filter(|name| world.disk(asker).has_item(name)).count(), 8);
+    let payload = audited(world).payload_bytes;
+    // Each crosses three links, and a request that is out of date can bring one again.
+    assert!(payload <= (3 * 8 + 2) * 40 * MB, "{payload} bytes");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! A release covers nothing that is put after it.
 
 mod reclaiming;
+mod reserving;
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;

@@ -8,6 +8,7 @@ use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::io::{Effect, Notice};
 use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::guards::assert_may_evict;
 use crate::node::access::StorageMut;
 use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
@@ -89,7 +90,7 @@ impl StorageMut<'_> {
 
     /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
     pub fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
-        let margin = if tenant == Tenant::Asked { self.storage.fetch_margin(self.cx) } else { 0 };
+        let margin = self.storage.margin_for(self.cx, tenant);
         let bytes = bytes.saturating_add(margin);
         if bytes > self.storage.room_for(self.cx, tenant) {
             self.free_stowed_room(bytes);
@@ -110,7 +111,7 @@ impl StorageMut<'_> {
         }
         if short(self, bytes) {
             let ample = bytes + self.storage.capacity(self.cx) / EXTRA_SHARE;
-            self.evict_cache_while(|this| short(this, ample), |this| short(this, bytes));
+            self.evict_cache_while(bytes - margin, |it| short(it, ample), |it| short(it, bytes));
         }
         if short(self, bytes) {
             self.drop_partials_while(|_, _| true, |this| short(this, bytes));
@@ -143,10 +144,11 @@ impl StorageMut<'_> {
     }
 
     /// Deletes idle cache while that is `welcome`, and released packs only while it is `needed`. Those
-    /// may have a hold that has yet to be heard of, so the cache and the idle partial packs go first, each
-    /// down to a working share.
+    /// may have a hold that has yet to be heard of, so the cache and unfinished transfers go first, each
+    /// down to a working share. The room is for something of these `bytes`.
     fn evict_cache_while(
         &mut self,
+        bytes: u64,
         welcome: impl Fn(&Self) -> bool + Copy,
         needed: impl Fn(&Self) -> bool + Copy,
     ) {
@@ -155,11 +157,10 @@ impl StorageMut<'_> {
             return;
         }
         self.free_stowed_room(0);
-        let is_ample = |this: &Self| this.storage.custody.spare_bytes > this.room_margin();
-        if is_ample(self) {
-            self.evict_while(Reach::Cached, |this| welcome(this) && is_ample(this));
+        if self.has_ample_cache() {
+            self.evict_while(Reach::Cached, |this| welcome(this) && this.has_ample_cache());
         }
-        self.drop_partials_while(|_, _| true, |this| needed(this) && this.has_ample_partials());
+        self.cut_reservations(bytes, needed);
         self.reclaim_while(Class::Done(u32::MAX), needed);
         if needed(self) {
             self.evict_while(Reach::Cached, welcome);
@@ -173,6 +174,29 @@ impl StorageMut<'_> {
         let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
         let freed = freed + self.storage.reclaimable_bytes();
         self.storage.capacity_for(self.cx, tenant).saturating_sub(self.taken_bytes() - freed)
+    }
+
+    /// Whether cache of this size fits only in place of copies that are on their way to a node which has
+    /// asked for them. Such copies would drive each other out before any had gone on.
+    pub(super) fn would_displace_transit(&self, bytes: u64) -> bool {
+        if self.taken_bytes().saturating_add(bytes) <= self.storage.capacity(self.cx) {
+            return false;
+        }
+        let in_transit = self.spares(Reach::Cached).filter(|stored| {
+            !self.names.requests().wanters(stored.manifest.id).is_empty()
+                && stored.waited(self.cx.now) < self.cx.fleet.silence
+                && self.is_within(Reach::Cached, stored)
+        });
+        let in_transit: u64 = in_transit.map(|stored| stored.usage.bytes).sum();
+        let go_later = if self.has_ample_cache() { self.storage.reclaimable_bytes() } else { 0 };
+        in_transit > 0
+            && bytes <= self.storage.room_for(self.cx, Tenant::Cache)
+            && bytes + in_transit + go_later > self.freeable_bytes(Tenant::Cache)
+    }
+
+    /// Whether cache goes before released packs.
+    fn has_ample_cache(&self) -> bool {
+        self.storage.custody.spare_bytes > self.room_margin()
     }
 
     /// The most that fetches can take without driving out a copy that this node has a use for.
@@ -225,7 +249,7 @@ impl StorageMut<'_> {
                 .all(|stored| !stored.spare || this.holds(Hold::PinHere, &stored.manifest))
         };
         if over(self) {
-            self.evict_cache_while(over, over);
+            self.evict_cache_while(0, over, over);
         }
         for reach in [Reach::Needed, Reach::Pinned] {
             if over(self) && (reach < Reach::Pinned || only_pins(self)) {
@@ -350,6 +374,7 @@ impl StorageMut<'_> {
         } else if has_arrived {
             self.cx.ledger.add_to_pack(pack, cell.report(self.cx.me, Arrived::Evicted));
         }
+        assert_may_evict(&cell, self.cx.me);
         self.cx.notice(Notice::Evicted { pack, keepers });
         self.unshelve(pack);
     }
@@ -367,7 +392,7 @@ impl StorageMut<'_> {
         // Released packs fill the disk to the brim, so the records must be able to push them out.
         let over = |this: &Self| this.taken_bytes() > this.storage.capacity(this.cx);
         if self.storage.reclaimable_bytes() > 0 && over(self) {
-            self.evict_cache_while(over, over);
+            self.evict_cache_while(0, over, over);
         }
     }
 

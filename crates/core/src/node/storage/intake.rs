@@ -25,6 +25,8 @@ pub struct Incoming {
     custody: bool,
     /// It can be deleted as soon as it is here.
     pub is_cache: bool,
+    /// It has results, or is for this node itself.
+    pub(super) is_urgent: bool,
     /// When the fetch began, or when the last one ended.
     pub(super) since: Millis,
     /// The peer that takes the fetch over, once the driver has stopped it.
@@ -35,8 +37,8 @@ pub struct Incoming {
 
 impl Incoming {
     fn idle(manifest: SharedManifest, bytes: u64) -> Self {
-        let (from, custody, is_cache, since, next, is_abandoned) = Default::default();
-        Self { manifest, bytes, from, custody, is_cache, since, next, is_abandoned }
+        let (from, custody, is_cache, is_urgent, since, next, is_abandoned) = Default::default();
+        Self { manifest, bytes, from, custody, is_cache, is_urgent, since, next, is_abandoned }
     }
 }
 
@@ -117,8 +119,15 @@ impl StorageMut<'_> {
             it @ Tenant::GuestResult if repair && room(Tenant::Repair) > room(it) => Tenant::Repair,
             tenant => tenant,
         };
-        if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant) {
+        let is_urgent = tenant.is_own() || manifest.label.is_results();
+        if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant)
+            || !is_urgent && tenant == Tenant::Cache && self.would_displace_transit(bytes)
+        {
+            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
             return Some(Outcome::NotNow);
+        } else if self.must_queue(bytes, tenant, is_urgent) {
+            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
+            return self.enqueue(source, manifest, is_urgent);
         }
         let has_a_turn = tenant.is_own() && self.is_bound_here(&manifest);
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
@@ -151,9 +160,8 @@ impl StorageMut<'_> {
         }
         let (from, is_cache) = ((!by_letter).then_some(peer), tenant == Tenant::Cache);
         let idle = Incoming::idle(manifest, bytes);
-        self.storage
-            .incoming
-            .insert(pack, Incoming { from, custody, is_cache, since: self.cx.now, ..idle });
+        let incoming = Incoming { from, custody, is_cache, is_urgent, since: self.cx.now, ..idle };
+        self.storage.incoming.insert(pack, incoming);
         None
     }
 
@@ -289,6 +297,7 @@ impl StorageMut<'_> {
     }
 
     pub fn suspend_fetches(&mut self, peer: NodeId) {
+        self.storage.queue.forget(peer);
         let mut cut = Vec::new();
         for (&pack, incoming) in &mut self.storage.incoming {
             incoming.next.take_if(|next| next.peer == peer);

@@ -16,6 +16,7 @@ mod relayed;
 mod released;
 mod releases;
 mod repairs;
+mod reservations;
 mod room;
 mod runway;
 mod shelf;
@@ -56,6 +57,7 @@ pub struct Storage {
     packing: Packing,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
+    queue: reservations::Queue,
     spool: spool::Spool,
     loans: Loans,
     relayed: Relayed,
@@ -74,6 +76,7 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
+            queue: reservations::Queue::default(),
             spool: spool::Spool::default(),
             loans: Loans::default(),
             relayed: Relayed::new(),

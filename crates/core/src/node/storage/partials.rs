@@ -1,10 +1,12 @@
 //! Giving up packs that have only partly arrived, and telling their senders.
 
+use super::Storage;
 use super::intake::Incoming;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
+use crate::node::context::Context;
 use crate::pack::Manifest;
 use crate::record::RecordKey;
 use crate::time::{HOUR, Millis};
@@ -15,16 +17,18 @@ const RESULT_PATIENCE: Millis = 2 * HOUR;
 /// Packs that may never be whole take at most one part in this many of a disk from released data.
 const WORKING_SHARE: u64 = 32;
 
-impl StorageMut<'_> {
-    pub(super) fn share_of_partials(&self) -> u64 {
-        self.storage.capacity(self.cx) / WORKING_SHARE
+impl Storage {
+    pub(super) fn share_of_partials(&self, cx: &Context) -> u64 {
+        self.capacity(cx) / WORKING_SHARE
     }
+}
 
+impl StorageMut<'_> {
     /// Whether the partial packs that no peer is sending must give way to released ones. A single one
     /// need not, or a large pack would never get onto a disk that is full of those.
     pub(super) fn has_ample_partials(&self) -> bool {
         let idle = self.storage.incoming.values().filter(|it| it.from.is_none()).map(|it| it.bytes);
-        let most = idle.clone().fold(self.share_of_partials(), u64::max);
+        let most = idle.clone().fold(self.storage.share_of_partials(self.cx), u64::max);
         self.storage.reclaimable_bytes() > 0 && idle.sum::<u64>() > most
     }
 
@@ -71,8 +75,9 @@ impl StorageMut<'_> {
         packs.into_iter().for_each(|pack| self.drop_partial(pack));
     }
 
-    /// Takes the room of the chosen packs that peers are sending, the latest to begin first. Each stays
-    /// on the list until the driver answers, so that its answer cannot be taken for a later fetch's.
+    /// Takes the room of the chosen packs that peers are sending, the latest to begin first, and urgent
+    /// ones last. Each stays on the list until the driver answers, so that its answer cannot be taken for a
+    /// later fetch's.
     pub(super) fn abandon_fetches_while(
         &mut self,
         chosen: impl Fn(&Incoming) -> bool,
@@ -82,7 +87,7 @@ impl StorageMut<'_> {
             && let Some((peer, incoming)) = (self.storage.incoming.values_mut())
                 .filter(|it| !it.is_abandoned && chosen(it))
                 .filter_map(|it| Some((it.from?, it)))
-                .max_by_key(|(_, it)| it.since)
+                .max_by_key(|(_, it)| (!it.is_urgent, it.since))
         {
             (incoming.bytes, incoming.is_abandoned) = (0, true);
             let pack = incoming.manifest.id;

@@ -261,6 +261,7 @@ impl StorageMut<'_> {
         let (manifest, me) = (stored.manifest.clone(), self.cx.me);
         let cell = self.cx.ledger.pack(pack).expect("it was judged just now").clone();
         let is_raw = has_raw(&manifest);
+        assert!(!stored.open && !self.work.slots().reads(pack), "pack {pack} is in use");
         assert!(
             cell.released || self.storage.releases.rank_of_pack(self.cx, &manifest).is_some(),
             "pack {pack} is not released"

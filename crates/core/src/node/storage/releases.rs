@@ -61,6 +61,8 @@ pub struct Releases {
     pub(super) reclaimable: Reclaimable,
     /// A release came since the packs in memory were last searched.
     stale: bool,
+    /// Each released pack that was here at the start has been judged.
+    pub(super) is_counted: bool,
     /// The prefixes under which to look for stowed packs, those of the oldest releases first, each
     /// with the name to go on from.
     unsearched: BTreeMap<(u32, String), Box<str>>,
@@ -367,8 +369,9 @@ impl StorageMut<'_> {
                 self.park_if_stuck(pack);
             }
         }
-        let Releases { unjudged, early, .. } = &mut self.storage.releases;
-        unjudged.extend(std::mem::take(early).iter());
+        let releases = &mut self.storage.releases;
+        releases.unjudged.extend(std::mem::take(&mut releases.early).iter());
+        releases.is_counted |= releases.unjudged.is_empty() && !releases.is_searching();
     }
 
     fn work_of(&self, pack: PackId, if_stowed: usize) -> usize {

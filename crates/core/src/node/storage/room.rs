@@ -102,6 +102,16 @@ impl Storage {
         self.file_system_margin(cx).map_or(0, |ample| ample / 3)
     }
 
+    pub(super) fn margin_for(&self, cx: &Context, tenant: Tenant) -> u64 {
+        if tenant == Tenant::Asked { self.fetch_margin(cx) } else { 0 }
+    }
+
+    /// The least room that this node tells of. A lander that tells of none is relieved of its tokens, so
+    /// after a start it must first count its released packs.
+    pub fn least_room(&self, cx: &Context) -> u64 {
+        u64::from(cx.spec().role > Role::Rover && !self.releases.is_counted)
+    }
+
     /// The most that the datasets which this node asks for can take together.
     pub fn room_for_fetches(&self, cx: &Context) -> u64 {
         self.room_for(cx, Tenant::Asked).saturating_sub(self.fetch_margin(cx))

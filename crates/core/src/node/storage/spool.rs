@@ -103,11 +103,9 @@ impl StorageMut<'_> {
             return false;
         }
         // That room counts copies that are deleted only after partial packs.
-        let released = self.storage.reclaimable_bytes();
-        let spared = match released > 0 && alike + bytes > self.share_of_partials() {
-            true => released + self.storage.custody.spare_bytes.min(self.room_margin()),
-            false => 0,
-        };
+        let is_ample = self.storage.reclaimable_bytes() > 0
+            && alike + bytes > self.storage.share_of_partials(self.cx);
+        let spared = if is_ample { self.spared_bytes() } else { 0 };
         bytes + spared > self.freeable_bytes(Tenant::Guest) + lesser
     }
 

@@ -1,0 +1,123 @@
+//! How much released data may go for packs that have yet to come.
+//!
+//! A transfer has all its room set aside when it is asked for. It may then queue for hours, or be cut
+//! for good. A released pack may be the last copy of something that is pinned out of reach. So one goes
+//! only while the room that is set aside is *modest*: that of one pack, and a small share of the disk.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use super::Storage;
+use super::intake::{Incoming, Source};
+use super::room::Tenant;
+use crate::ids::NodeId;
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+use crate::pack::SharedManifest;
+use crate::wire::Outcome;
+
+/// Further consignments are put off.
+const MOST_QUEUED: usize = 1024;
+
+/// The consignments that wait for fetches to end, in the order of their turns. They have no answer yet,
+/// so to their senders the link only seems slow.
+#[derive(Debug, Default)]
+pub struct Queue {
+    waiting: VecDeque<(Turn, Source, SharedManifest)>,
+    /// The size of the packs that were being fetched when the first was last tried.
+    tried_behind: Option<u64>,
+}
+
+/// Whether the pack is urgent, and its rank.
+type Turn = (Reverse<bool>, u64);
+
+impl Queue {
+    pub fn forget(&mut self, peer: NodeId) {
+        self.waiting.retain(|(_, source, _)| source.peer != peer);
+    }
+}
+
+impl Storage {
+    fn fetching_bytes(&self) -> u64 {
+        self.incoming.values().filter(|it| it.from.is_some()).map(|it| it.bytes).sum()
+    }
+
+    /// Whether the room for the chosen packs, and for one more of these `bytes`, is modest.
+    fn is_modest(&self, cx: &Context, bytes: u64, chosen: impl Fn(&Incoming) -> bool) -> bool {
+        let sizes = self.incoming.values().filter(|it| chosen(it)).map(|it| it.bytes);
+        let (sum, largest) =
+            sizes.fold((bytes, bytes), |(sum, most), it| (sum.saturating_add(it), most.max(it)));
+        sum - largest <= self.share_of_partials(cx)
+    }
+}
+
+impl StorageMut<'_> {
+    /// Whether the pack needs the room of released data, and must let other fetches end first. One that
+    /// is urgent waits only for its like.
+    pub(super) fn must_queue(&self, bytes: u64, tenant: Tenant, is_urgent: bool) -> bool {
+        let is_ahead = |it: &Incoming| {
+            it.from.is_some_and(|from| it.is_urgent >= is_urgent || from == self.cx.me)
+        };
+        let needed = bytes.saturating_add(self.storage.margin_for(self.cx, tenant));
+        self.storage.reclaimable_bytes() > 0
+            && self.taken_bytes().saturating_add(needed) > self.storage.capacity(self.cx)
+            && !self.storage.is_modest(self.cx, bytes, is_ahead)
+            && needed <= self.storage.room_for(self.cx, tenant)
+            && needed + self.spared_bytes() > self.freeable_bytes(Tenant::Guest)
+    }
+
+    /// Gives the outcome, unless the pack now waits for its turn. The bytes in a letter cannot wait.
+    pub(super) fn enqueue(
+        &mut self,
+        source: Source,
+        manifest: SharedManifest,
+        is_urgent: bool,
+    ) -> Option<Outcome> {
+        let (waiting, turn) = (&mut self.storage.queue.waiting, (Reverse(is_urgent), source.rank));
+        if source.by_letter || waiting.len() >= MOST_QUEUED {
+            return Some(Outcome::NotNow);
+        }
+        waiting.insert(waiting.partition_point(|it| it.0 <= turn), (turn, source, manifest));
+        None
+    }
+
+    /// Takes up the queued consignments, as far as the first that must still wait.
+    pub fn take_up_queued(&mut self) {
+        let Queue { waiting, tried_behind } = &self.storage.queue;
+        if waiting.is_empty() || *tried_behind == Some(self.storage.fetching_bytes()) {
+            return;
+        }
+        let mut waiting = std::mem::take(&mut self.storage.queue.waiting);
+        while let Some((_, source, manifest)) = waiting.front() {
+            self.take_up(*source, manifest.clone());
+            if !self.storage.queue.waiting.is_empty() {
+                break;
+            }
+            waiting.pop_front();
+        }
+        let tried_behind = (!waiting.is_empty()).then(|| self.storage.fetching_bytes());
+        self.storage.queue = Queue { waiting, tried_behind };
+    }
+
+    /// The released packs, and the part of the cache that goes only after them.
+    pub(super) fn spared_bytes(&self) -> u64 {
+        self.storage.reclaimable_bytes() + self.storage.custody.spare_bytes.min(self.room_margin())
+    }
+
+    /// Gives up transfers until their room, with `bytes` more, is modest. Fetches go first, since the
+    /// latest has most likely yet to begin.
+    pub(super) fn cut_reservations(&mut self, bytes: u64, pressed: impl Fn(&Self) -> bool + Copy) {
+        let me = self.cx.me;
+        self.abandon_fetches_while(
+            |it| it.from != Some(me),
+            |this| pressed(this) && !this.storage.is_modest(this.cx, bytes, |it| it.from.is_some()),
+        );
+        self.drop_partials_while(
+            |_, _| true,
+            |this| {
+                let is_modest = || this.storage.is_modest(this.cx, bytes, |_| true);
+                pressed(this) && (this.has_ample_partials() || !is_modest())
+            },
+        );
+    }
+}
