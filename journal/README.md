@@ -179,6 +179,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A finished plan's outlook put late tasks in the wrong priority (W5)](bugs/w5-late-count-spread-evenly.md)
 - [A fleet file that was copied to one node reached all](bugs/copy-to-one-node-reaches-all.md)
 - [A full host fetched inputs for ever, and ran nothing](bugs/inputs-drive-each-other-out.md)
+- [A lander deleted pinned data for transfers that had yet to come](bugs/room-for-transfers-that-never-come.md)
 - [A lander that was met once is no way up](bugs/lapsed-links-are-no-way-up.md)
 - [A last copy waited 29 hours for a lander (K13)](bugs/k13-a-last-copy-waited-for-a-lander.md)
 - [A late retry was misjudged on a node that knew no later repeat](bugs/late-retry-of-repeat-misjudged.md)
@@ -470,6 +471,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [twin-input-never-fetched](bugs/twin-input-never-fetched.md)
 - [twin-unreadable-once-print-expires](bugs/twin-unreadable-once-print-expires.md)
 - [twins-released-before-upgrade](bugs/twins-released-before-upgrade.md)
+- [Two loops of full nodes](bugs/loops-of-full-nodes.md)
 - [two-releases-hide-twin-mismatch](bugs/two-releases-hide-twin-mismatch.md)
 - [two-wrong-walls-stop-acceptance](bugs/two-wrong-walls-stop-acceptance.md)
 - [unheard-old-pin-lost-in-upgrade](bugs/unheard-old-pin-lost-in-upgrade.md)

@@ -14,8 +14,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A `NaN` in any field of a [finding](../decisions/gates.md), as Python writes it, fails the task as not JSON | Seen |
 | `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |
 | Each run looks at every file of its [bundle](../decisions/bundles.md). With 15,000 files, 100 tiny tasks took 4 to 6 s in a debug build, and 0.6 s without that | Seen |
-| The audit says that a release took pinned last copies from keepers that had room. The pin was in the post, and both landers had just reported under 1 MB of room for guests, and were taking packs from four rovers. The audit counts only one arriving pack, so this is probably [a full keeper's deletion](../decisions/sweeps.md). The bytes were not added up | Seed 3002000112. In 2001101363 too, the last copy went as a lander began two fetches. 2001101189 and 2301000360 say the same, and were not traced |
-| A full lander takes the same copy token again and again, for hours | Seed 3002000112 |
 | In a fleet with letters, a panel has no sound term after the calm. It was not traced | Seeds 3001100003, 3001100542 and 3001100614 |
 | A rover that is cut off just after it gets its tokens can lack their shared input. The demo fetches its library first for that reason | Seen |
 | A name that was put twice with different bytes reads as sound on a rover, in a fleet with letters. It was not traced | Seed 3002000177 |

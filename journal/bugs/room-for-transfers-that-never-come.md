@@ -1,0 +1,36 @@
+# A lander deleted pinned data for transfers that had yet to come
+
+**The problem.** Four of 1,960 swarm seeds said that a release took a pinned last copy from keepers that had room. The first guess was that the audit was wrong,
+since it counts only one arriving pack and the landers had just told of no room. The bytes at one deletion of each seed show otherwise:
+
+| Seed | Disk | Packs on it | Set aside for other transfers |
+| --- | --- | --- | --- |
+| 2001101363 | 926 MB | 675 MB | 240 MB for 6 |
+| 2301000360 | 1,091 MB | 753 MB | 320 MB for 8 |
+| 2001101189 | 2,013 MB | 1,797 MB | 168 MB for 7 |
+| 3002000112 | 1,364 MB | 1,121 MB | 230 MB for 11 |
+
+A node set a pack's whole room aside as soon as it was consigned, and [deleted released data](../decisions/sweeps.md#deleting-for-room) for it. But a link carries one pack at a time, and may be cut.
+In a scripted contact of 90 seconds in which no pack arrived, each lander deleted two.
+
+**The rule.** Released data goes only while the room that is set aside is at most that of one pack and a thirty-second of the disk. [Letters](../../docs/letters.md) had such a bound already.
+
+- A consignment that would need more waits at the receiver, unanswered, until a fetch ends. Results and what the node has asked for go first, and then the lowest rank.
+- Transfers that were admitted while there was room give it back, before released data does: the latest fetch first, and then idle partial packs.
+
+The audit is unchanged.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Let the audit count reserved room | Not built. It would excuse a loss on a disk that is a quarter empty |
+| Delete as the bytes arrive | Not built. The core hears nothing between the start and the end of a fetch |
+| Answer `NotNow` | Built first, and it ended the losses. But a sender tries again only with the next status, which comes every two minutes in a quiet fleet. Three of five packs arrived in five minutes, on links that need 8 seconds for one |
+| **Queue at the receiver** | All five arrive. The sender's window fills, as on a slow link |
+
+## Cost and what is left
+
+- It binds only where the packs under way are over a thirty-second of the disk. There, a disk that is full of released data takes large packs one at a time, and a slow link holds up a quick one.
+- Such a disk keeps one large partial pack. Two senders whose contacts are both too short for a pack drive out each other's part.
+- Where the file system is smaller than `storage`, its margin is still cleared with all reserved room counted.
