@@ -173,14 +173,14 @@ impl Auditor {
                 self.accepted.disk_replaced(node);
                 self.copies.disk_replaced(node);
                 self.releases.end_asking(at, node);
-                self.missing(at, node, &packs)
-                    .into_iter()
-                    .for_each(|pack| self.lost(at, node, pack));
+                for pack in self.missing(at, node, &packs) {
+                    self.lost(at, node, pack);
+                }
             }
             Evidence::Inspected(packs) => {
-                self.missing(at, node, &packs)
-                    .into_iter()
-                    .for_each(|pack| self.dropped(at, node, pack));
+                for pack in self.missing(at, node, &packs) {
+                    self.dropped(at, node, pack);
+                }
             }
             Evidence::Fault(kind) => {
                 if let Some(during) = (Fault { at, node, kind }).outage() {
@@ -270,7 +270,9 @@ impl Auditor {
 
     /// Takes in all that a disk holds, and returns the packs that should have been there too.
     fn missing(&mut self, at: Millis, node: NodeId, found: &[SharedManifest]) -> Vec<PackId> {
-        found.iter().for_each(|manifest| self.stored(at, node, manifest));
+        for manifest in found {
+            self.stored(at, node, manifest);
+        }
         let found: FxHashSet<_> = found.iter().map(|manifest| manifest.id).collect();
         self.copies.held_by(node).into_iter().filter(|pack| !found.contains(pack)).collect()
     }
@@ -336,7 +338,9 @@ impl Auditor {
             }
             Notice::Delivered { task, hash } => drop(self.readable(at, node, task, hash)),
             Notice::Flagged(task) => {
-                self.tasks.find(task).into_iter().for_each(|task| self.accepted.flag(node, task));
+                if let Some(task) = self.tasks.find(task) {
+                    self.accepted.flag(node, task);
+                }
             }
             Notice::Leased { plan, ref tasks, epoch, holder, lease, now } => {
                 let Some((plan, tasks)) = self.lot(plan, tasks.clone()) else {
@@ -353,7 +357,9 @@ impl Auditor {
                 }
             }
             Notice::TookOver(plan) => {
-                self.tasks.plan(plan).into_iter().for_each(|plan| self.took_over(at, node, plan));
+                if let Some(plan) = self.tasks.plan(plan) {
+                    self.took_over(at, node, plan);
+                }
             }
             Notice::Retired(lost) => {
                 self.copies.heard_retired(node, lost);

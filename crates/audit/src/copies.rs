@@ -170,8 +170,12 @@ impl Copies {
         copies.holders.remove(place);
         copies.stored_at.remove(place);
         *self.held_bytes.entry(node).or_default() -= copies.bytes;
-        copies.bereft.extend(by_fault.then_some(node));
-        copies.ever_bereft.extend(by_fault.then_some(node));
+        if by_fault {
+            copies.bereft.push(node);
+        }
+        if by_fault {
+            copies.ever_bereft.push(node);
+        }
         if copies.holders.len() == 1 && !copies.bereft.is_empty() {
             self.short_since.entry(pack).or_insert(at);
         }
@@ -201,10 +205,14 @@ impl Copies {
 
     pub fn disk_replaced(&mut self, node: NodeId) {
         self.retirements.retain(|&(knower, _)| knower != node);
-        self.packs.values_mut().for_each(|copies| copies.rotten.retain(|other| *other != node));
+        for copies in self.packs.values_mut() {
+            copies.rotten.retain(|other| *other != node);
+        }
     }
 
     pub fn end_excuses(&mut self) {
-        self.packs.values_mut().for_each(|copies| copies.bereft.clear());
+        for copies in self.packs.values_mut() {
+            copies.bereft.clear();
+        }
     }
 }

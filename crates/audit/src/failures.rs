@@ -54,7 +54,9 @@ impl Failures {
 
     pub fn took_over(&mut self, at: Millis, from: NodeId) {
         let ongoing = self.0.iter_mut().filter(|it| it.node == from && it.during.contains(&at));
-        ongoing.for_each(|outage| _ = outage.takeover.get_or_insert(at));
+        for outage in ongoing {
+            outage.takeover.get_or_insert(at);
+        }
     }
 }
 

@@ -24,7 +24,9 @@ pub(crate) fn shown(
         if !is_there && is_needed || gate.is_some_and(|gate| !is_open(gate, hash)) {
             return None;
         }
-        shown.extend((is_there && position < count).then_some(hash));
+        if is_there && position < count {
+            shown.push(hash);
+        }
     }
     (count == 0 || !shown.is_empty()).then_some(shown)
 }

@@ -131,7 +131,9 @@ impl Auditor {
             self.close_books(at, node);
         }
         self.homes.destroyed.push(node);
-        (0..self.tasks.plans.len()).for_each(|plan| self.move_count(plan));
+        for plan in 0..self.tasks.plans.len() {
+            self.move_count(plan);
+        }
     }
 
     /// Notes how the tasks of a home stand as it is destroyed. Later evidence would not tell.

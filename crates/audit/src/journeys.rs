@@ -46,7 +46,9 @@ impl Auditor {
                 late,
             };
             visit(row(journey.runs.first()));
-            journey.runs.iter().skip(1).for_each(|run| visit(row(Some(run))));
+            for run in journey.runs.iter().skip(1) {
+                visit(row(Some(run)));
+            }
         });
     }
 }

@@ -142,7 +142,9 @@ impl Absences {
         let Patterns { watched, longest } = &mut self.patterns;
         *watched = watched.saturating_add(passed);
         longest.resize(fleet.nodes.len(), 0);
-        longest.iter_mut().for_each(|longest| *longest = (*longest as f64 * kept) as Millis);
+        for longest in longest.iter_mut() {
+            *longest = (*longest as f64 * kept) as Millis;
+        }
     }
 
     fn set_allowances(&mut self, News { fleet, ages, .. }: &News<'_>) {

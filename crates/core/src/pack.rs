@@ -297,7 +297,9 @@ impl Manifest {
     pub fn plans(&self) -> PlanIds {
         let mut plans = PlanIds::new();
         for TaskId { plan, .. } in self.tasks() {
-            plans.extend((!plans.contains(&plan)).then_some(plan));
+            if !plans.contains(&plan) {
+                plans.push(plan);
+            }
         }
         plans
     }

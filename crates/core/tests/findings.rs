@@ -37,7 +37,9 @@ fn is_closed(bench: &Bench, node: usize, task: TaskId) -> bool {
 }
 
 fn cut_all(bench: &mut Bench) {
-    Vec::from_iter(bench.lanes.keys().copied()).into_iter().for_each(|(a, b)| bench.cut(a, b));
+    for (a, b) in Vec::from_iter(bench.lanes.keys().copied()) {
+        bench.cut(a, b);
+    }
 }
 
 /// Only the home knows that the task is accepted, and only one other node of a term that it has
@@ -46,7 +48,9 @@ fn accepted_behind_a_proposal(mut bench: Bench, first: usize) -> (Bench, TaskId,
     bench.link_among(first..NODES);
     let task = TaskId { plan: bench.submit(HOME, &plan()), index: 0 };
     bench.run_until(|_| false);
-    (0..NODES).for_each(|peer| bench.cut(HOME, peer));
+    for peer in 0..NODES {
+        bench.cut(HOME, peer);
+    }
     let proposer = |bench: &Bench| {
         let terms = |node: usize| bench.hosts[node].node.ledger().terms_of(task.plan).unwrap();
         (first..HOME).find(|&node| !terms(node).proposed.is_empty())
@@ -98,7 +102,9 @@ fn large_fleet_with_a_stranger() -> Bench {
     // A lander would take a rover's plans as soon as they met.
     let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
     (specs[STRANGER].role, specs[NODES + 1].role) = (Role::Rover, Role::Lander);
-    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    for node in 0..NODES {
+        bench.restart(node, Disk::new());
+    }
     bench
 }
 
@@ -169,13 +175,19 @@ fn accepted_as_a_term_opens() -> (Bench, TaskId) {
     bench.wait(MINUTE);
     // They hear only what the home has sent before it counts their votes.
     let sent = Vec::from_iter((1..HOME).map(|peer| (peer, bench.underway(HOME, peer).0)));
-    (1..HOME).for_each(|peer| while bench.deliver(peer, HOME) {});
+    for peer in 1..HOME {
+        while bench.deliver(peer, HOME) {}
+    }
     assert!(is_closed(&bench, HOME, task) && has_proposal(&bench));
     for (peer, messages) in sent {
-        (0..messages).for_each(|_| _ = bench.deliver(HOME, peer));
+        for _ in 0..messages {
+            bench.deliver(HOME, peer);
+        }
     }
     bench.wait(MINUTE);
-    (1..HOME).for_each(|peer| while bench.deliver(peer, HOME) {});
+    for peer in 1..HOME {
+        while bench.deliver(peer, HOME) {}
+    }
     assert!(!has_proposal(&bench), "the term does not open");
     cut_all(&mut bench);
     assert_eq!(Vec::from_iter((0..NODES).filter(|&it| is_closed(&bench, it, task))), [HOME]);

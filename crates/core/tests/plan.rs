@@ -238,7 +238,9 @@ proptest! {
         prop_assert!(PlanDef::from_bytes(&bytes[..damage[0].0 % bytes.len()]).is_err());
         let mut plain = zstd::decode_all(&bytes[1..]).unwrap();
         let length = plain.len();
-        damage.iter().for_each(|&(at, byte)| plain[at % length] = byte);
+        for &(at, byte) in &damage {
+            plain[at % length] = byte;
+        }
         let damaged = [&bytes[..1], &zstd::encode_all(plain.as_slice(), 1).unwrap()].concat();
         if let Ok(plan) = PlanDef::from_bytes(&damaged).and_then(|def| Plan::new(def, &fleet())) {
             for task in plan.blocks().iter().map(|block| block.tasks.end - 1) {

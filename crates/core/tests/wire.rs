@@ -216,7 +216,9 @@ fn a_session_says_the_same_in_fewer_bytes_even_if_some_messages_overtake() {
 
     let mut pairs: Vec<_> = alone.iter().zip(&in_session).collect();
     let keeps_turn = |bytes: &[u8]| !Message::decode(bytes).unwrap().may_overtake();
-    pairs.chunks_mut(10).for_each(|held| held.sort_by_key(|(alone, _)| keeps_turn(alone)));
+    for held in pairs.chunks_mut(10) {
+        held.sort_by_key(|(alone, _)| keeps_turn(alone));
+    }
     let mut decoder = Decoder::default();
     for (alone, in_session) in pairs {
         assert_eq!(decoder.decode(in_session).unwrap().encode(), *alone);

@@ -22,7 +22,9 @@ async fn main() -> Result<()> {
     let options = Options { links, ..Options::new(env!("CARGO_BIN_EXE_corvid")) };
     let fleet = LocalFleet::start(dir.path(), &fleet_file(rovers), options).await?;
     let idle = |name: &str| !["lander-1", "rover-1"].contains(&name);
-    fleet.nodes().iter().filter(|node| idle(node.name())).for_each(|node| node.kill());
+    for node in fleet.nodes().iter().filter(|node| idle(node.name())) {
+        node.kill();
+    }
 
     println!("{:<44}{:>10}{:>10}", format!("{} nodes", rovers + 3), "median ms", "worst ms");
     plans(fleet.node("lander-1"), rovers).await?;

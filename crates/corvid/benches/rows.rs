@@ -32,7 +32,9 @@ async fn submit(format: &str, text: fn(&str) -> String) -> Result<()> {
     let options =
         Options { links: Links::Trace(Vec::new()), ..Options::new(env!("CARGO_BIN_EXE_corvid")) };
     let fleet = LocalFleet::start(dir.path(), &fleet, options).await?;
-    fleet.nodes()[1..].iter().for_each(|node| node.kill());
+    for node in &fleet.nodes()[1..] {
+        node.kill();
+    }
     let lander = fleet.node("lander-1");
     let client = lander.client().await?;
     let (mut times, mut peaks_mb, mut plan) = (Vec::new(), Vec::new(), String::new());

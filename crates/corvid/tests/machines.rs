@@ -55,7 +55,9 @@ impl Site {
         let init = format!("init fleet.toml --dir basin --hosts hosts.txt {init_options}");
         assert!(site.run(&init).status.success());
         // Real machines each have the usual ports to themselves, and none has the signing key.
-        (1..=4).for_each(|r| free_the_port(&site.path(&format!("basin/nodes/r{r}/node.toml"))));
+        for r in 1..=4 {
+            free_the_port(&site.path(&format!("basin/nodes/r{r}/node.toml")));
+        }
         fs::remove_dir_all(site.path("basin/authority")).unwrap();
         site
     }

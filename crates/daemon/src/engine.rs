@@ -217,7 +217,9 @@ impl Engine {
                 }
             }
             Effect::StopFetch(peer, pack) => {
-                self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
+                if let Some(link) = self.links.get(&peer) {
+                    link.fetcher.stop(pack);
+                }
             }
             Effect::Mail(effect) => return self.office.carry_out(effect),
             Effect::Rate(question) => self.jobs.rate(*question),

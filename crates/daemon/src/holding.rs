@@ -120,7 +120,9 @@ impl Holding {
 
     /// Tells the writer that the engine has gone.
     pub fn close(&self) {
-        self.state.lock().iter_mut().for_each(|state| state.is_closed = true);
+        for state in self.state.lock().iter_mut() {
+            state.is_closed = true;
+        }
         self.commit_is_due.notify_one();
     }
 

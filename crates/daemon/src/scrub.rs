@@ -149,7 +149,9 @@ mod tests {
         let (store, _rotten) = rotten_store(dir.path(), 300_000);
         let files = std::fs::read_dir(dir.path().join("bytes")).unwrap();
         let files = Vec::from_iter(files.map(|file| File::open(file.unwrap().path()).unwrap()));
-        files.iter().for_each(|file| file.sync_all().unwrap());
+        for file in &files {
+            file.sync_all().unwrap();
+        }
         let uses_disk = |read: &dyn Fn()| {
             let from_disk = || {
                 let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();

@@ -178,7 +178,9 @@ impl Setup {
         if let Some(path) = &settings.forecast {
             let epoch_s = Some(settings.mission_epoch.as_second());
             let trace = read_trace(path, &fleet, &TraceOptions { epoch_s, ..Default::default() })?;
-            trace.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+            for warning in &trace.warnings() {
+                tracing::warn!("{warning}");
+            }
             forecast.contacts = trace.contacts;
         }
         // `init` does this for a fleet that it makes. In any other, only the nodes of a rehearsal

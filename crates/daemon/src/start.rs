@@ -264,6 +264,8 @@ fn start_node(
     let arriving = usage.partial_bytes + handle.counters().spool_bytes.get();
     let (metadata_bytes, free_bytes) = (usage.metadata_bytes, usage.free_bytes + arriving);
     node.handle(handle.now(), Event::Disk { metadata_bytes, free_bytes });
-    missing.into_iter().for_each(|pack| handle.send(Input::Rotten(pack)));
+    for pack in missing {
+        handle.send(Input::Rotten(pack));
+    }
     node
 }

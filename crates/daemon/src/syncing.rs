@@ -161,7 +161,9 @@ impl Handle {
                 (std::mem::take(&mut queue.bytes), std::mem::take(&mut queue.sequels))
             };
             if self.sync(&bytes).is_ok() {
-                sequels.into_iter().for_each(|sequel| sequel(self));
+                for sequel in sequels {
+                    sequel(self);
+                }
             }
         }
     }

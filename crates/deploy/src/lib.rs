@@ -214,7 +214,9 @@ impl<'a> Deployment<'a> {
         if let Some(name) = retire.iter().chain(rekey).find(|n| self.fleet.find(n).is_none()) {
             return Err(Error::Refused(format!("the fleet has no node {name:?}")));
         }
-        retire.iter().for_each(|name| self.revoked.insert(name.clone()));
+        for name in retire {
+            self.revoked.insert(name.clone());
+        }
         if let Some(name) = rekey.iter().find(|name| self.revoked.contains(name)) {
             return Err(Error::Refused(format!("{name} is retired, so it gets no new key")));
         }
@@ -235,7 +237,9 @@ impl<'a> Deployment<'a> {
                 let cause = format!("copy the node.pem that {name} uses here, to have it revoked");
                 return Err(refusal(&keys, cause));
             } else if is_rekeyed {
-                issued.fingerprints.iter().for_each(|old| self.revoked.insert(old.clone()));
+                for old in &issued.fingerprints {
+                    self.revoked.insert(old.clone());
+                }
             }
             // The run that revoked the key may have been interrupted.
             let is_revoked = found.is_some_and(|found| self.revoked.contains(&found));

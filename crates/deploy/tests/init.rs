@@ -431,7 +431,9 @@ fn edit_as_under_the_last_release(desk: &Desk, edited: &[&str]) {
     fs::remove_file(path.with_added_extension("issued")).unwrap();
     let text = fs::read_to_string(&path).unwrap().replace("slots=1", "slots=2");
     let of_nodes = edited.iter().map(|node| node_dir(&desk.dir(), node).join("fleet.toml"));
-    of_nodes.chain([path]).for_each(|path| fs::write(path, &text).unwrap());
+    for path in of_nodes.chain([path]) {
+        fs::write(path, &text).unwrap();
+    }
 }
 
 #[test]

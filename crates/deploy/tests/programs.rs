@@ -265,7 +265,9 @@ fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
         [("", 9000, true), ("#outdated k = 7\n", 9000, false), ("", 2020, false)]
     {
         let node = Node::at_version_1();
-        [node.vouches(), node.held()].iter().for_each(|path| fs::remove_file(path).unwrap());
+        for path in &[node.vouches(), node.held()] {
+            fs::remove_file(path).unwrap();
+        }
         let fleet = node.settings().fleet;
         fs::write(&fleet, fs::read_to_string(&fleet).unwrap() + line).unwrap();
         fs::write(fleet.with_added_extension("latest"), format!("{latest}-01-01T00:00:00Z"))

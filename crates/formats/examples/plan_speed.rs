@@ -38,7 +38,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut seen = std::collections::HashSet::new();
     let distinct: Vec<_> = inputs.iter().filter(|name| seen.insert(*name)).collect();
     time("consumers", distinct.len(), || {
-        distinct.iter().for_each(|name| plan.consumers(name, |tasks, _| _ = black_box(tasks)));
+        for name in &distinct {
+            plan.consumers(name, |tasks, _| _ = black_box(tasks));
+        }
     });
     println!("{count} tasks in {} blocks; {} bytes to send", plan.blocks().len(), bytes.len());
     Ok(())

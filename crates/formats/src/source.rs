@@ -148,7 +148,9 @@ impl Source {
         amend: fn(&mut DeValue),
     ) -> Result<T, Error> {
         let read = DeTable::parse(&self.text).and_then(|mut root| {
-            root.get_mut().iter_mut().for_each(|(_, value)| amend(value.get_mut()));
+            for (_, value) in root.get_mut().iter_mut() {
+                amend(value.get_mut());
+            }
             T::deserialize(toml::de::Deserializer::from(root))
         });
         read.map_err(|error| {

@@ -84,7 +84,9 @@ fn a_flaw_in_any_piece_is_given_its_line() {
             let sound = format!("\"out/{row}\"");
             let line = 1 + text[..text.find(&sound).unwrap()].matches('\n').count();
             let mut flaws = flaws.map(|(name, cause)| (format!("{name:?}"), cause)).to_vec();
-            flaws.extend((file != "p.csv").then(|| ("7".to_owned(), "expected a string")));
+            if file != "p.csv" {
+                flaws.push(("7".to_owned(), "expected a string"));
+            }
             for (name, cause) in flaws {
                 let source = Source::new(file, &text.replace(&sound, &name));
                 let error = parse_compact_plan(&source, &fleet()).unwrap_err();

@@ -125,7 +125,9 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
         let landers = &survey.basins[team.basin].landers;
         let nth_lander =
             |n: u32| fixed(lander(landers.start + (team.rank + n) % landers.len() as u32));
-        crew.iter().tuple_combinations().for_each(|(a, b)| link(a, b, TEAMMATES));
+        for (a, b) in crew.iter().tuple_combinations() {
+            link(a, b, TEAMMATES);
+        }
         if shape.regime.has_orbiter() {
             continue;
         }
@@ -139,7 +141,9 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
             }
             if crews.len() > 1 {
                 let next = &crews[(k + 1) % crews.len()];
-                next.choose_multiple(&mut rng, 2).for_each(|other| link(member, other, NEXT_TEAM));
+                for other in next.choose_multiple(&mut rng, 2) {
+                    link(member, other, NEXT_TEAM);
+                }
             }
         }
     }

@@ -130,7 +130,9 @@ impl LocalFleet {
         clock: MissionClock,
         world: PathBuf,
     ) -> Self {
-        emulator.iter().for_each(|emulator| emulator.begin(clock.origin));
+        if let Some(emulator) = &emulator {
+            emulator.begin(clock.origin);
+        }
         Self { fleet, nodes, emulator, clock, world }
     }
 

@@ -124,7 +124,9 @@ impl LocalNode {
             }
             match tokio::time::timeout(START_PATIENCE, self.knock()).await {
                 Ok(Some(client)) => {
-                    self.state.lock().life.iter_mut().for_each(|l| l.client = Some(client.clone()));
+                    if let Some(l) = &mut self.state.lock().life {
+                        l.client = Some(client.clone());
+                    }
                     return Ok(client);
                 }
                 _ if began.elapsed() > START_PATIENCE => {

@@ -90,7 +90,9 @@ impl Map {
         let cells = vec![(0.0, 0); size.element_product() as usize];
         let mut map = Self { options, south_west, size, cells };
         for mesh in meshes {
-            mesh.triangles.iter().for_each(|corners| map.add(corners.map(|k| mesh.vertices[k])));
+            for corners in &mesh.triangles {
+                map.add(corners.map(|k| mesh.vertices[k]));
+            }
         }
         Ok(map)
     }

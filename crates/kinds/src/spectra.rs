@@ -32,7 +32,9 @@ impl Spectra {
         ensure!(!wavelength.is_nan(), "the wavelength is missing");
         ensure!(self.wavelengths_nm.last() < Some(&wavelength), "wavelengths must rise");
         self.wavelengths_nm.push(wavelength);
-        self.columns.iter_mut().zip(values).for_each(|((_, column), &value)| column.push(value));
+        for ((_, column), &value) in self.columns.iter_mut().zip(values) {
+            column.push(value);
+        }
         Ok(())
     }
 

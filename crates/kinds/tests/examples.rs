@@ -90,7 +90,9 @@ fn minerals_are_named_through_shade_dust_and_gaps() {
     let coarse: Vec<f64> = (415..2490).step_by(25).map(f64::from).collect();
     let mut measured = library.resample(&coarse);
     for (_, values) in &mut measured.columns {
-        values.iter_mut().zip(&coarse).for_each(|(value, nm)| *value = 0.4 * *value + nm / 2e4);
+        for (value, nm) in values.iter_mut().zip(&coarse) {
+            *value = 0.4 * *value + nm / 2e4;
+        }
     }
     measured.columns[4].1[..30].fill(f64::NAN);
     measured.columns.push(("dust".to_owned(), coarse.iter().map(|nm| nm / 2e4).collect()));

@@ -192,7 +192,9 @@ impl Estate<'_> {
         let stale = view.silence(urgency.home);
         let unheard = if view.me == urgency.home { 0 } else { stale + REACTION };
         let mut held = BTreeMap::<NodeId, Millis>::new();
-        self.orphans.iter().for_each(|(_, o)| *held.entry(o.holder).or_default() += o.work);
+        for (_, o) in &self.orphans {
+            *held.entry(o.holder).or_default() += o.work;
+        }
         let (mut risky, mut at_risk) = (Vec::new(), 0);
         for &(index, orphan) in &self.orphans {
             let (holder, silence) = (orphan.holder, self.silence(orphan));

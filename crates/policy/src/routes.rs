@@ -179,7 +179,9 @@ fn shortest(graph: &[Vec<(NodeId, Millis)>], view: &View<'_>, target: Target) ->
     let mut delays = vec![FAR; graph.len()];
     let mut frontier: BinaryHeap<_> =
         view.fleet.ids().filter(is_target).map(|node| Reverse((0, node))).collect();
-    frontier.iter().for_each(|Reverse((_, node))| delays[node.index()] = 0);
+    for Reverse((_, node)) in &frontier {
+        delays[node.index()] = 0;
+    }
     while let Some(Reverse((delay, node))) = frontier.pop() {
         if delay > delays[node.index()] {
             continue;

@@ -106,14 +106,20 @@ impl Disk {
                 Write::Append { pack, offset, blob, .. } => self.append(pack, offset, blob)?,
                 Write::Rename { from, to } => {
                     if let Some(bytes) = self.packs.remove(&from) {
-                        changes.dropped.extend(bytes.whole.then_some(from));
+                        if bytes.whole {
+                            changes.dropped.push(from);
+                        }
                         self.packs.insert(to, PackBytes { whole: false, ..bytes });
                         touched.push(to);
                     }
                 }
                 Write::Stow(pack) if self.manifest(pack).is_some() => _ = self.stowed.insert(pack),
                 Write::Stow(pack) => return Err(format!("stowed pack {pack}, which is not whole")),
-                Write::DropPack(pack) => changes.dropped.extend(self.free(pack).then_some(pack)),
+                Write::DropPack(pack) => {
+                    if self.free(pack) {
+                        changes.dropped.push(pack);
+                    }
+                }
             }
         }
         for pack in touched {
@@ -123,7 +129,9 @@ impl Disk {
             match (std::mem::replace(&mut bytes.whole, manifest.is_some()), manifest) {
                 (false, Some(manifest)) => {
                     changes.stored.push(manifest);
-                    changes.rotten.extend((!bytes.rotten.is_empty()).then_some(pack));
+                    if !bytes.rotten.is_empty() {
+                        changes.rotten.push(pack);
+                    }
                 }
                 (true, None) => changes.dropped.push(pack),
                 _ => {}

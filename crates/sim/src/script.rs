@@ -139,11 +139,15 @@ impl Simulation {
     }
 
     pub fn connect_all(&mut self, nodes: &[NodeId], bps: u64) {
-        pairs(nodes).for_each(|(a, b)| self.connect(a, b, bps));
+        for (a, b) in pairs(nodes) {
+            self.connect(a, b, bps);
+        }
     }
 
     pub fn cut_all(&mut self, nodes: &[NodeId]) {
-        pairs(nodes).for_each(|(a, b)| self.cut(a, b));
+        for (a, b) in pairs(nodes) {
+            self.cut(a, b);
+        }
     }
 
     pub fn run_for(&mut self, span: Millis) -> Result<(), Error> {

@@ -92,7 +92,9 @@ impl Simulation {
             Some(answer(question.name, question.inputs.iter().copied()))
         });
         let mut auditor = Auditor::new(&scenario, right_answer, 0).with_simulated_findings();
-        whims.iter().for_each(|whim| auditor.expect_releases(&released_by(&whim.command)));
+        for whim in whims {
+            auditor.expect_releases(&released_by(&whim.command));
+        }
         let mut simulation = Self {
             world: World::start(Arc::new(Setting { scenario, options }), whims),
             observer: Observer { auditor, plan_ids: BTreeMap::new(), breach: None, kept: None },
@@ -172,7 +174,9 @@ impl Simulation {
         };
         // Freeing a large fleet takes as long as the last checks.
         if self.world.setting.options.parallel {
-            self.world.hosts.take_all().for_each(|host| rayon::spawn(|| drop(host)));
+            for host in self.world.hosts.take_all() {
+                rayon::spawn(|| drop(host));
+            }
         }
         self.observer.auditor.finish(totals)
     }

@@ -109,7 +109,9 @@ fn stretches(world: &World, end: Micros) -> Vec<Stretch> {
     for (at, parts, link) in edges {
         if parts { cutter.unlink(link, at) } else { cutter.link(link, at) }
     }
-    scenario.fleet.ids().for_each(|node| cutter.cut(cutter.group_of(node), end));
+    for node in scenario.fleet.ids() {
+        cutter.cut(cutter.group_of(node), end);
+    }
     cutter.stretches
 }
 
@@ -154,7 +156,9 @@ impl Stage {
         while let Some(stretch) = next {
             let mut ready = self.play_and_release(stretch);
             next = ready.next();
-            ready.for_each(|other| scope.spawn_fifo(|scope| self.play_from(other, scope)));
+            for other in ready {
+                scope.spawn_fifo(|scope| self.play_from(other, scope));
+            }
         }
     }
 }

@@ -66,9 +66,15 @@ impl Disk {
         }
         match earlier.filter(|it| it.has_just(&pages)) {
             Some(earlier) => index.tables().pages = std::mem::take(&mut earlier.tables().pages),
-            None => pages.iter().for_each(|(pack, page)| index.add_page(*pack, page)),
+            None => {
+                for (pack, page) in &pages {
+                    index.add_page(*pack, page);
+                }
+            }
         }
-        self.stowed_packs().for_each(|pack| index.add(pack));
+        for pack in self.stowed_packs() {
+            index.add(pack);
+        }
         (index.into(), records)
     }
 }
@@ -120,7 +126,9 @@ impl Index {
             let key = NameKey::of(&item.name);
             if let Some(mut packs) = tables.by_key.remove(&key) {
                 packs.retain(|other| *other != pack);
-                tables.by_key.extend((!packs.is_empty()).then_some((key, packs)));
+                if !packs.is_empty() {
+                    tables.by_key.insert(key, packs);
+                }
             }
             tables.by_name.remove(&(item.name.clone(), pack));
         }
@@ -130,7 +138,9 @@ impl Index {
 impl Vault for Index {
     fn inventory(&self) -> Inventory {
         let mut inventory = Inventory::default();
-        self.tables().manifests.values().for_each(|pack| inventory.add(pack));
+        for pack in self.tables().manifests.values() {
+            inventory.add(pack);
+        }
         inventory
     }
 

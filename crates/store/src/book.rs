@@ -114,7 +114,9 @@ fn scan(
 fn find(index: &Connection, key: &str) -> rusqlite::Result<Vec<PackId>> {
     let mut packs = Vec::new();
     scan(index, key, |(found, pack)| {
-        packs.extend((*found == *key).then_some(pack));
+        if *found == *key {
+            packs.push(pack);
+        }
         *found == *key
     })?;
     Ok(packs)

@@ -82,7 +82,9 @@ impl Census {
             self.bytes += layout.end();
             self.spans.extend(layout.spans());
             self.backup_bytes += layout.backup_bytes();
-            self.unbacked.extend((!layout.has_backup(&self.files)).then_some(pack));
+            if !layout.has_backup(&self.files) {
+                self.unbacked.push(pack);
+            }
         }
         is_stowed && !self.leaves_rows
     }
@@ -120,7 +122,9 @@ fn sum_rows(
         if order.map(|column| cells[column]) <= order.map(|column| &last[column][..]) {
             return None;
         }
-        cells.iter().zip(&mut last).for_each(|(&cell, last)| cell.clone_into(last));
+        for (&cell, last) in cells.iter().zip(&mut last) {
+            cell.clone_into(last);
+        }
         sum = sum.wrapping_add(row_hash(cells));
         show(cells[1]);
     }

@@ -52,7 +52,9 @@ impl Part {
 /// The layout of the parts that are kept, each at its own offset in the pack.
 pub fn kept_layout(parts: &[Part]) -> Layout {
     let mut layout = Layout::default();
-    parts.iter().filter(|part| part.is_kept()).for_each(|part| layout.append(&part.layout));
+    for part in parts.iter().filter(|part| part.is_kept()) {
+        layout.append(&part.layout);
+    }
     layout
 }
 

@@ -151,7 +151,9 @@ impl Committer {
         }
         // After the records, or a crash between the two would pass for a loss.
         self.sent.add(&pending.sent);
-        changes.records.values().flatten().for_each(|record| self.indexer.note(record));
+        for record in changes.records.values().flatten() {
+            self.indexer.note(record);
+        }
         self.retired.extend(pending.retired);
         self.store.0.heap.erase(pending.obsolete);
         self.store.0.state.lock().note_stowed(changes.stowed);

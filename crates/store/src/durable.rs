@@ -110,7 +110,9 @@ pub fn sync<'a>(dir: &Path, all: impl IntoIterator<Item = &'a Written>) -> Resul
     }
     if !new.is_empty() {
         directory::sync(dir)?;
-        new.into_iter().for_each(|new| new.store(false, SeqCst));
+        for new in new {
+            new.store(false, SeqCst);
+        }
     }
     Ok(())
 }

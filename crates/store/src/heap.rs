@@ -126,11 +126,15 @@ pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>
         let mut at = 0;
         while let Some(span) = claimed.next_if(|span| span.file <= file) {
             if span.file == file {
-                gaps.extend((at < span.offset).then(|| Span::of(file, at..span.offset)));
+                if at < span.offset {
+                    gaps.push(Span::of(file, at..span.offset));
+                }
                 at = at.max(span.end());
             }
         }
-        gaps.extend((at < ENDLESS).then(|| Span::of(file, at..ENDLESS)));
+        if at < ENDLESS {
+            gaps.push(Span::of(file, at..ENDLESS));
+        }
     }
     gaps
 }

@@ -31,7 +31,9 @@ impl Layout {
 
     /// Adds a later slice of the same pack.
     pub fn append(&mut self, slice: &Self) {
-        slice.pieces.iter().for_each(|&(at, span)| self.push(at, span));
+        for &(at, span) in &slice.pieces {
+            self.push(at, span);
+        }
     }
 
     /// Places a span at `at`, which is not before the end.
@@ -60,7 +62,9 @@ impl Layout {
     pub fn replace(&mut self, range: Range<u64>, new: Option<Span>) -> Self {
         let (old, rest) = (self.slice(range.clone()), self.slice(range.end..u64::MAX));
         self.pieces = self.slice(0..range.start).pieces;
-        new.into_iter().for_each(|span| self.push(range.start, span));
+        if let Some(span) = new {
+            self.push(range.start, span);
+        }
         self.append(&rest);
         old
     }

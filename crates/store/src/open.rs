@@ -190,6 +190,8 @@ fn index(records: &[Record], layouts: BTreeMap<PackId, Layout>) -> State {
         }
         state.note(record);
     }
-    orphans.into_iter().for_each(|pack| state.drop_pack(pack));
+    for pack in orphans {
+        state.drop_pack(pack);
+    }
     state
 }

@@ -215,7 +215,9 @@ impl Outcome {
                     return;
                 }
                 // The node treats it as any rotten pack, and keeps what is sound.
-                self.restored.flawed.extend((!is_sound).then_some(pack));
+                if !is_sound {
+                    self.restored.flawed.insert(pack);
+                }
                 let is_new = !recorded.has(pack) || !contents.layouts.contains_key(&pack);
                 (vec![Record::Pack(manifest)], is_new)
             }
@@ -232,14 +234,18 @@ impl Outcome {
                 let kept = items.into_iter().zip(&parts).filter(|(_, part)| part.is_kept());
                 let records = Vec::from_iter(kept.zip(0..).map(|((item, _), index)| {
                     let offset = layout.end();
-                    item.layout.spans().for_each(|span| layout.push(layout.end(), span));
+                    for span in item.layout.spans() {
+                        layout.push(layout.end(), span);
+                    }
                     OpenItem { index, offset, ..item }.into_record()
                 }));
                 let is_restored = !records.is_empty();
                 (records, is_restored)
             }
         };
-        self.restored.packs.extend(is_restored.then_some(pack));
+        if is_restored {
+            self.restored.packs.push(pack);
+        }
         self.packs.insert(pack, (records, layout));
     }
 

@@ -57,7 +57,9 @@ impl SentList {
             // A file that cannot be written may still be read.
             let bytes = std::fs::read(&path).unwrap_or_default();
             let slots = Vec::from_iter(bytes.chunks(SLOT_BYTES).map(run_in));
-            slots.iter().flatten().for_each(|(start, seqs)| all.insert_run(*start, seqs.clone()));
+            for (start, seqs) in slots.iter().flatten() {
+                all.insert_run(*start, seqs.clone());
+            }
             found.push((path, slots));
         }
         let mut files = Vec::new();
@@ -103,7 +105,9 @@ impl SentFile {
     /// that it is reported only once.
     fn mend(&mut self, path: PathBuf, slots: &[Option<Run>], all: &PackSet) -> Option<SentFlaw> {
         let mut listed = PackSet::default();
-        slots.iter().flatten().for_each(|(start, seqs)| listed.insert_run(*start, seqs.clone()));
+        for (start, seqs) in slots.iter().flatten() {
+            listed.insert_run(*start, seqs.clone());
+        }
         let lacking = all.without(&listed);
         let damaged = Vec::from_iter((0..slots.len()).filter(|&slot| slots[slot].is_none()));
         if let Err(error) = self.add(lacking.iter(), true).at(&path) {

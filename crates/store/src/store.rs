@@ -156,7 +156,9 @@ impl State {
         if let Held::InPlace(item) = &bytes {
             // A pack that has only just arrived may be dropped before a commit has synced it.
             let stretches = self.arriving.get(&item.extent.pack).into_iter().flatten();
-            stretches.for_each(|(_, bytes)| self.pending.claim(bytes));
+            for (_, bytes) in stretches {
+                self.pending.claim(bytes);
+            }
         }
         self.staged.insert(id, bytes);
         id

@@ -36,7 +36,9 @@ impl Survey {
         let mut damage = Vec::from_iter(log::check(&database)?);
         if database.metadata().map_or(0, |file| file.len()) == 0 {
             let lost = Damage::Database("the file is missing or empty".into());
-            damage.extend(has_bytes.then_some(lost));
+            if has_bytes {
+                damage.push(lost);
+            }
         } else if has_wrong_header(&database)? {
             damage.push(Damage::Database("its header is wrong".into()));
         }

@@ -50,7 +50,9 @@ impl Recorded {
                 recorded.doubt(pack, layout.backup.map_or(Age::Newest, |_| Age::Oldest));
             }
         }
-        missing.into_iter().for_each(|pack| recorded.doubt(pack, Age::Oldest));
+        for pack in missing {
+            recorded.doubt(pack, Age::Oldest);
+        }
         Ok(recorded)
     }
 

@@ -35,7 +35,9 @@ impl Users {
         let kept: Vec<_> = self.kept.lock().iter().filter_map(Weak::upgrade).collect();
         let mut unused: RangeSet<_> =
             spans.drain(..).filter(|span| span.len > 0).map(|span| span.places()).collect();
-        self.moved.lock().iter().for_each(|places| unused.remove(places.clone()));
+        for places in self.moved.lock().iter() {
+            unused.remove(places.clone());
+        }
         for places in kept.iter().flat_map(|layout| layout.spans()).map(|span| span.places()) {
             let shared = unused.overlapping(&places);
             spans.extend(

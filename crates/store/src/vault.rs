@@ -74,7 +74,9 @@ impl Sieve {
 
     pub fn add(&mut self, name: NameKey) {
         self.0.resize(Self::BYTES, 0);
-        Self::bits(name).into_iter().for_each(|(byte, bit)| self.0[byte] |= bit);
+        for (byte, bit) in Self::bits(name) {
+            self.0[byte] |= bit;
+        }
     }
 
     fn may_have(&self, name: NameKey) -> bool {
@@ -97,7 +99,9 @@ impl Stowed {
 
     pub fn add(&mut self, pack: &Manifest) {
         self.inventory.add(pack);
-        pack.items.iter().for_each(|item| self.sieve.add(NameKey::of(&item.name)));
+        for item in &pack.items {
+            self.sieve.add(NameKey::of(&item.name));
+        }
     }
 }
 

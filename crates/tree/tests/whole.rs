@@ -10,7 +10,9 @@ use tempfile::tempdir;
 #[test]
 fn an_archive_that_is_cut_anywhere_or_goes_on_is_refused() {
     let (folder, mut archive) = (tempdir().unwrap(), Vec::new());
-    ["a", "b"].iter().for_each(|name| fs::write(folder.path().join(name), name).unwrap());
+    for name in &["a", "b"] {
+        fs::write(folder.path().join(name), name).unwrap();
+    }
     pack(folder.path(), &mut archive).unwrap();
     check(&archive[..]).unwrap();
     check(&[&archive[..], &[0; 7_000]].concat()[..]).unwrap();

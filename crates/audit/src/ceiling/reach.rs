@@ -138,8 +138,9 @@ impl Groups {
             while std::mem::take(&mut has_crossed) {
                 for group in era.groups() {
                     if let Some(at) = group.clone().filter_map(|node| tells(heard[node])).min() {
-                        group
-                            .for_each(|node| heard[node] = Some(heard[node].unwrap_or(at).min(at)));
+                        for node in group {
+                            heard[node] = Some(heard[node].unwrap_or(at).min(at));
+                        }
                     }
                 }
                 for &Pass { from, to, delay } in &era.passes {
@@ -192,7 +193,9 @@ impl Arrivals {
             for group in era.groups() {
                 let onward = group.clone().filter_map(|node| self.by_node[node].last());
                 if let Some(best) = onward.map(|leg| leg.arrive).min() {
-                    group.for_each(|node| _ = self.improve(node, leg(best)));
+                    for node in group {
+                        self.improve(node, leg(best));
+                    }
                 }
             }
             for &Pass { from, to, delay } in &era.passes {
@@ -205,7 +208,9 @@ impl Arrivals {
 
     fn improve(&mut self, node: usize, leg: Leg) -> bool {
         let is_sooner = self.by_node[node].last().is_none_or(|later| leg.arrive < later.arrive);
-        self.by_node[node].extend(is_sooner.then_some(leg));
+        if is_sooner {
+            self.by_node[node].push(leg);
+        }
         is_sooner
     }
 

@@ -192,7 +192,9 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
         if std::mem::take(&mut is_first[position]) {
             *least = needs;
         } else {
-            least.iter_mut().for_each(|(k, runs)| *runs = runs.min(*needs.get(k).unwrap_or(&0.0)));
+            for (k, runs) in least.iter_mut() {
+                *runs = runs.min(*needs.get(k).unwrap_or(&0.0));
+            }
         }
     }
     classes

@@ -63,7 +63,9 @@ impl LeaseCheck {
     pub fn drift(&mut self, at: Millis, node: NodeId, ppm: f64) {
         self.drift_ppm.insert(node, ppm);
         let own = self.clocks.iter_mut().filter(|(start, _)| start.node == node);
-        own.for_each(|(_, clock)| clock.set_drift(at, ppm));
+        for (_, clock) in own {
+            clock.set_drift(at, ppm);
+        }
     }
 
     pub fn grant(

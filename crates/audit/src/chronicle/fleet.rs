@@ -43,7 +43,9 @@ impl Auditor {
         let mut unsaved = Unsaved::default();
         for pack in self.copies.all() {
             let bytes = pack.bytes.saturating_mul(data_scale);
-            pack.holders.iter().for_each(|node| lives[node.index()].used_bytes += bytes);
+            for node in &pack.holders {
+                lives[node.index()].used_bytes += bytes;
+            }
             if let [keeper] = pack.holders[..] {
                 lives[keeper.index()].sole_packs += 1;
                 unsaved.datasets += u64::from(pack.items);

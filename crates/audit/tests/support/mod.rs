@@ -54,7 +54,9 @@ pub fn audit_of(
         Some(Hash::of(format!("{name}{}", "+".repeat(inputs.len())).as_bytes()))
     });
     let mut auditor = Auditor::new(&scenario, answer, 0);
-    (0..3).for_each(|node| auditor.observe(0, NodeId(node), Evidence::Started(start(node))));
+    for node in 0..3 {
+        auditor.observe(0, NodeId(node), Evidence::Started(start(node)));
+    }
     auditor.observe(0, NodeId(0), Evidence::Submitted { submission: 0, plan: PLAN });
     for (at, node, evidence) in entries {
         auditor.observe(at, NodeId(node), evidence);

@@ -101,7 +101,9 @@ fn join_stragglers(circles: Vec<Vec<NodeId>>, least: usize, times: &Times) -> Ve
             None => joined.push(few),
         }
     }
-    joined.iter_mut().for_each(|circle| circle.sort_unstable());
+    for circle in &mut joined {
+        circle.sort_unstable();
+    }
     joined
 }
 

@@ -146,7 +146,9 @@ impl Clocks {
         let mut is_spent = self.test_of_spent(now);
         let old = self.others.iter().filter(move |&(&start, clock)| is_spent(start, clock));
         let old: Vec<_> = old.map(|(&start, _)| start).collect();
-        old.iter().for_each(|start| _ = self.others.remove(start));
+        for start in &old {
+            self.others.remove(start);
+        }
     }
 
     /// A spent clock is left out, or nodes would hand it back to each other for ever.

@@ -128,7 +128,9 @@ impl Ledger {
     pub fn visit_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
         for shard in self.shards() {
             if let (ShardKey::Packs(series), Shard::Packs(runs)) = shard {
-                runs.iter().for_each(|(seqs, cell)| visit(series.start, seqs, cell));
+                for (seqs, cell) in runs.iter() {
+                    visit(series.start, seqs, cell);
+                }
             }
         }
         self.visit_folded_packs(visit);
@@ -194,7 +196,9 @@ impl PackCell {
     pub fn release(&self) -> Self {
         let mut top = self.top.clone();
         // Neighbouring packs then mostly have equal cells.
-        top.iter_mut().for_each(|token| token.number = 0);
+        for token in &mut top {
+            token.number = 0;
+        }
         top.sort_unstable_by(|a, b| b.cmp(a));
         Self { top, released: true, ..Self::default() }
     }

@@ -201,7 +201,9 @@ impl Ledger {
         let mut old: Vec<_> =
             self.shards.keys().copied().filter(|&key| self.is_superseded(key)).collect();
         old.sort_unstable();
-        old.iter().for_each(|key| _ = self.shards.remove(key));
+        for key in &old {
+            self.shards.remove(key);
+        }
         old
     }
 }

@@ -147,7 +147,9 @@ fn the_latest_and_the_submission_are_kept_in_whatever_order_they_come() {
         |at| Deed { at, ..Deed::new("a", if at % 7 == 3 { Act::Submit } else { Act::Retry }, &[]) };
     for stride in [1, 37, 99] {
         let mut deeds = Deeds::default();
-        (0..100).for_each(|k| deeds.join(&Deeds([deed(k * stride % 100)].into())));
+        for k in 0..100 {
+            deeds.join(&Deeds([deed(k * stride % 100)].into()));
+        }
         assert!(deeds.0.iter().map(|deed| deed.at).eq([3].into_iter().chain(68..100)));
     }
 }

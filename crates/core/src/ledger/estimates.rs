@@ -125,7 +125,9 @@ mod tests {
         };
         let joined = |order: [u32; 3]| {
             let mut all = Estimates::default();
-            order.iter().for_each(|&first| all.join(&part(first)));
+            for &first in &order {
+                all.join(&part(first));
+            }
             all
         };
         let all = joined([0, 150, 300]);

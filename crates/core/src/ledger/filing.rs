@@ -282,7 +282,9 @@ impl Ledger {
             if let DossierId::Series(series) = id
                 && let Some((Shard::Packs(runs), _)) = self.filed.read(id.main_key())
             {
-                runs.iter().for_each(|(seqs, cell)| visit(series.start, seqs, cell));
+                for (seqs, cell) in runs.iter() {
+                    visit(series.start, seqs, cell);
+                }
             }
         }
     }

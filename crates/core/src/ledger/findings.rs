@@ -146,11 +146,15 @@ impl Findings {
         let (mut pieces, mut at) = (SmallVec::new(), tasks.start);
         let found = self.0.get(&plan).into_iter().flat_map(|runs| runs.within(tasks.clone()));
         for (range, finding) in found {
-            pieces.extend((at < range.start).then_some((at..range.start, None)));
+            if at < range.start {
+                pieces.push((at..range.start, None));
+            }
             at = range.end;
             pieces.push((range, Some(&**finding)));
         }
-        pieces.extend((at < tasks.end).then_some((at..tasks.end, None)));
+        if at < tasks.end {
+            pieces.push((at..tasks.end, None));
+        }
         pieces
     }
 

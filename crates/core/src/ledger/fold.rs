@@ -169,7 +169,9 @@ impl Ledger {
         chosen.sort_unstable();
         let mut writes = Vec::new();
         for all in chosen.chunk_by(|a, b| a.start == b.start) {
-            all.iter().for_each(|&series| self.unfold(ShardKey::Packs(series)));
+            for &series in all {
+                self.unfold(ShardKey::Packs(series));
+            }
             writes.push(self.trim_fold(FoldKey::Packs(all[0].start), all));
         }
         let dossiers = chosen.into_iter().map(|series| (DossierId::Series(series), Vec::new()));
@@ -265,7 +267,9 @@ impl Ledger {
             let (FoldKey::Packs(start), Shard::Packs(runs)) = (key, &fold.runs) else { continue };
             for (numbers, _) in fold.versions.iter() {
                 let packs = key.shard(numbers.start).1.start..key.shard(numbers.end - 1).1.end;
-                runs.within(packs).for_each(|(seqs, cell)| visit(start, seqs, cell));
+                for (seqs, cell) in runs.within(packs) {
+                    visit(start, seqs, cell);
+                }
             }
         }
     }

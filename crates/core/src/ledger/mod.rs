@@ -185,7 +185,9 @@ impl Ledger {
 
     /// Adds bytes as numbered [`Part`](cards::Part)s, each under the `key` of its number.
     pub fn add_parts(&mut self, bytes: &[u8], key: impl Fn(u32) -> ShardKey) {
-        cards::Part::cut(bytes).zip(0..).for_each(|(part, number)| self.add(key(number), part));
+        for (part, number) in cards::Part::cut(bytes).zip(0..) {
+            self.add(key(number), part);
+        }
     }
 
     pub fn take_changes(&mut self) -> Vec<Change> {

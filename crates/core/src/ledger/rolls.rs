@@ -56,7 +56,9 @@ pub struct Forgotten([u8; SERIES_PACKS as usize / 8]);
 
 impl Lattice for Forgotten {
     fn join(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(mine, theirs)| *mine |= theirs);
+        for (mine, theirs) in self.0.iter_mut().zip(other.0) {
+            *mine |= theirs;
+        }
     }
 }
 

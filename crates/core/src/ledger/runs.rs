@@ -265,7 +265,9 @@ impl<C: Lattice> Runs<C> {
     /// Puts the runs of `news` in place of this map's own.
     pub fn overlay(&mut self, news: &Self) {
         if news.len() <= FEW_NEWS {
-            news.runs.chunk_by(|a, b| a.end == b.start).for_each(|runs| self.rebuild_with(runs));
+            for runs in news.runs.chunk_by(|a, b| a.end == b.start) {
+                self.rebuild_with(runs);
+            }
         } else {
             self.rebuild_with(&news.runs);
         }

@@ -128,7 +128,9 @@ impl From<Encoded> for Sites {
             }
             Encoded::Stranded(both) => {
                 let mut sites = Self::STRANDED;
-                both.into_iter().flatten().for_each(|site| sites.join(&Self::of(site)));
+                for site in both.into_iter().flatten() {
+                    sites.join(&Self::of(site));
+                }
                 sites
             }
         }

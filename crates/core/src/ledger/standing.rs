@@ -137,7 +137,9 @@ impl StandingOrders {
             if !other.is_like(order) {
                 note(&mut to_undo, id);
             } else if covers && other.tasks == order.tasks {
-                ids.iter().for_each(|&id| note(&mut undone, id));
+                for &id in ids {
+                    note(&mut undone, id);
+                }
             }
         }
         to_undo.retain(|start, number| undone.get(start) < Some(number));
@@ -171,7 +173,9 @@ impl StandingOrders {
             let mut undone = RangeInclusiveSet::new();
             for &(_, is_retry, order) in turns {
                 if is_retry {
-                    undone.gaps(&order.numbers()).for_each(|wanted| numbers.remove(wanted));
+                    for wanted in undone.gaps(&order.numbers()) {
+                        numbers.remove(wanted);
+                    }
                 } else {
                     undone.insert(order.numbers());
                 }

@@ -258,7 +258,9 @@ impl Terms {
 
     /// What a start tells the proposer of the highest term. `own` are its ledger's findings.
     pub fn testify(&self, mut own: Findings) -> Testimony {
-        self.base.iter().for_each(|base| own.join(&base.findings));
+        if let Some(base) = &self.base {
+            own.join(&base.findings);
+        }
         Testimony {
             opened: self.opened().map(|term| term.id),
             proposed: self.proposed.iter().map(|term| term.id).collect(),
@@ -336,7 +338,9 @@ impl Candidacy {
         terms.are_settled_below(Some(self.term), &answered, &is_destroyed, &never_opened).then(
             || {
                 let mut findings = own();
-                told.values().for_each(|told| findings.join(&told.findings));
+                for told in told.values() {
+                    findings.join(&told.findings);
+                }
                 let base = Base { term: term.clone(), findings: terms.testify(findings).findings };
                 Terms { base: Some(base), ..Terms::of(terms.witnesses.clone()) }
             },

@@ -111,7 +111,9 @@ impl Ledger {
     /// Takes in a record of news from disk, after every shard and fold from there, and after the
     /// records with lower numbers.
     pub fn load_news(&mut self, number: u64, news: &[(ShardKey, Shard)]) {
-        news.iter().for_each(|(key, facts)| self.merge(*key, facts, None));
+        for (key, facts) in news {
+            self.merge(*key, facts, None);
+        }
         let records = &mut self.writing.records;
         *records = if Range::is_empty(records) { number } else { records.start }..number + 1;
         self.writing.tidy_soon();
@@ -130,7 +132,9 @@ impl Ledger {
             writes.extend(records.map(|number| Edit::DeleteNews(number).into()));
             for key in amended {
                 let entry = shards.get_mut(&key).filter(|entry| entry.on_disk == OnDisk::Amended);
-                entry.into_iter().for_each(|entry| writing.write_whole(key, entry));
+                if let Some(entry) = entry {
+                    writing.write_whole(key, entry);
+                }
             }
         } else if !writing.news.is_empty() {
             let news = writing.news.drain(..).collect();

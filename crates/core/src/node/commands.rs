@@ -50,9 +50,9 @@ impl Node {
                 self.storage_mut().review_loans();
             }
             Command::Fetch(names) => {
-                names
-                    .iter()
-                    .for_each(|name| self.names_mut().request(NameKey::of(name), REQUEST_LIFE));
+                for name in &names {
+                    self.names_mut().request(NameKey::of(name), REQUEST_LIFE);
+                }
                 self.storage_mut().review_loans();
             }
             Command::Order { plan, tasks, order } => {

@@ -44,10 +44,9 @@ impl Node {
         let mut bulletin = letter.bulletin.take().and_then(|bytes| Bulletin::decode(&bytes.0).ok());
         if Bug::CreditLightTime.is_planted() {
             let in_the_post = self.cx.mission_time().saturating_sub(letter.written) / SECOND;
-            bulletin
-                .iter_mut()
-                .flat_map(|it| &mut it.beacons)
-                .for_each(|it| it.age_s += in_the_post as u32);
+            for it in bulletin.iter_mut().flat_map(|it| &mut it.beacons) {
+                it.age_s += in_the_post as u32;
+            }
         }
         if let Some(Bulletin { beacons, postmarks, .. }) = &bulletin {
             self.cx.stamp_beacons(beacons, letter.written, postmarks);

@@ -13,7 +13,9 @@ impl Node {
         let Migrated { mut records, writes, has_lost_names } =
             migrate(records, self.cx.start, &self.cx.fleet);
         let is_converted = !writes.is_empty();
-        writes.into_iter().for_each(|write| self.cx.write(write));
+        for write in writes {
+            self.cx.write(write);
+        }
         self.load_volumes(&mut records);
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
@@ -29,7 +31,11 @@ impl Node {
                 Record::Shard(key, shard) => self.cx.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
-                Record::Clocks(beacons) => beacons.iter().for_each(|b| self.cx.clocks.hear(*b, 0)),
+                Record::Clocks(beacons) => {
+                    for b in &beacons {
+                        self.cx.clocks.hear(*b, 0);
+                    }
+                }
                 Record::Postmarks(all) => self.cx.load_postmarks(all),
                 Record::Page(pack, page) => self.cx.book.load(pack, page),
                 Record::Sent(first, count) => self.names_mut().load_sent(first, count),
@@ -84,7 +90,9 @@ impl Node {
         self.storage_mut().stir_all();
         self.storage_mut().retract_filed_tokens();
         self.cx.ledger.loaded_by = Some(self.cx.start);
-        taken_over.into_iter().for_each(|plan| self.plans_mut().announce_as_new_home(plan));
+        for plan in taken_over {
+            self.plans_mut().announce_as_new_home(plan);
+        }
         // A put may come before the first poll, and must not delete on the word of a lost keeper.
         self.review_absences();
         self.storage_mut().resume_waits(waits);

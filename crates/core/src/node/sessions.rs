@@ -52,7 +52,11 @@ impl Node {
                 self.cx.wall.hear_majority(from, time, votes, self.cx.now)
             }
             Message::Hello { .. } => {}
-            Message::Postmarks(all) => all.into_iter().for_each(|it| self.cx.hear_postmark(it)),
+            Message::Postmarks(all) => {
+                for it in all {
+                    self.cx.hear_postmark(it);
+                }
+            }
             Message::Clocks(beacons) => {
                 self.transport_mut().note_readings(from, &beacons);
                 if self.cx.hear_beacons(&beacons) {

@@ -144,7 +144,9 @@ impl Words {
             if positions.insert(word.as_bytes().into(), position).is_some() {
                 return Err(TemplateError::RepeatedValue(word.clone()));
             }
-            word.bytes().for_each(|byte| alphabet[usize::from(byte)] = true);
+            for byte in word.bytes() {
+                alphabet[usize::from(byte)] = true;
+            }
         }
         let mut lengths: Vec<usize> = list.iter().map(String::len).collect();
         lengths.sort_unstable();

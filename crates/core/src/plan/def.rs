@@ -111,7 +111,9 @@ impl PlanDef {
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, unpacking at most [`MAX_PLAN_BYTES`](super::MAX_PLAN_BYTES).
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PlanError> {
         let ((name, witnesses, mut blocks), tail) = Tail::unpack::<(_, _, Vec<BlockDef>)>(bytes)?;
-        blocks.iter_mut().enumerate().for_each(|(k, block)| block.keys = tail.block(k));
+        for (k, block) in blocks.iter_mut().enumerate() {
+            block.keys = tail.block(k);
+        }
         Ok(Self { name, witnesses, blocks, keys: tail.plan })
     }
 

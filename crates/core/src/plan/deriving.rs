@@ -72,7 +72,9 @@ impl Plan {
                 }
             }
             keys.retain(|key| !matches!(key, BlockKey::Files(_)));
-            keys.extend((!groups.is_empty()).then_some(BlockKey::Files(groups)));
+            if !groups.is_empty() {
+                keys.insert(BlockKey::Files(groups));
+            }
         }
         let version = fleet.kinds.get(&old.kind).map_or(&old.kind_version, |kind| &kind.version);
         let node_name = |node| escape_name(&fleet.node(node).name);

@@ -171,7 +171,9 @@ fn cover(mut unmarked: Vec<&str>) -> Option<Vec<String>> {
     while !unmarked.is_empty() && marks.len() < MOST_MARKS {
         let mut counts = FxHashMap::<_, usize>::default();
         let parts = unmarked.iter().flat_map(|name| name.split('/'));
-        parts.filter(|part| !part.contains(HOLE)).for_each(|p| *counts.entry(p).or_default() += 1);
+        for p in parts.filter(|part| !part.contains(HOLE)) {
+            *counts.entry(p).or_default() += 1;
+        }
         let (mark, _) = counts.into_iter().min_by_key(|&(part, count)| (Reverse(count), part))?;
         unmarked.retain(|name| !has(name, mark));
         marks.push(mark.to_owned());

@@ -61,7 +61,9 @@ impl Draft {
             encoded.len()
         };
         let mut tail = Tail::of(&self.tail.plan, [].into_iter());
-        positions.iter().enumerate().for_each(|(k, &old)| tail.push(k, &self.tail.block(old)));
+        for (k, &old) in positions.iter().enumerate() {
+            tail.push(k, &self.tail.block(old));
+        }
         Self { ends: positions.iter().map(copy).collect(), encoded, tail }
     }
 
@@ -182,7 +184,9 @@ impl Draft {
 impl FromIterator<BlockDef> for Draft {
     fn from_iter<I: IntoIterator<Item = BlockDef>>(blocks: I) -> Self {
         let mut draft = Self::default();
-        blocks.into_iter().for_each(|block| draft.push(&block));
+        for block in blocks {
+            draft.push(&block);
+        }
         draft
     }
 }

@@ -194,9 +194,9 @@ impl Plan {
             let read = BTreeSet::from_iter(read);
             for (position, input) in (0..).zip(source.inputs(full)) {
                 if read.contains(&input) {
-                    coverage
-                        .has
-                        .extend((position < source.block(full).shown_inputs()).then_some(input));
+                    if position < source.block(full).shown_inputs() {
+                        coverage.has.insert(input);
+                    }
                 } else if let Some(maker) = source.producer(&input)
                     && (source.block(maker).editions().is_some() || own(&input).is_some())
                 {

@@ -28,7 +28,9 @@ impl BlockDef {
                 let names = Template::name(&dataset, &each).map_err(|it| flaw(it.to_string()))?;
                 let first = position;
                 position = position.saturating_add(names.variants());
-                groups.extend(file.is_some().then_some([first, position - 1]));
+                if file.is_some() {
+                    groups.push([first, position - 1]);
+                }
                 self.inputs.push(dataset);
                 self.args.extend(file);
             }

@@ -96,7 +96,9 @@ impl Needs {
     /// The blocks that lie on a loop of needs, or that a loop needs.
     pub fn looping(&self, blocks: usize) -> Vec<bool> {
         let mut users = vec![0u32; blocks];
-        self.0.iter().for_each(|&(_, maker)| users[maker as usize] += 1);
+        for &(_, maker) in &self.0 {
+            users[maker as usize] += 1;
+        }
         let mut unneeded: Vec<usize> = (0..blocks).filter(|&block| users[block] == 0).collect();
         while let Some(user) = unneeded.pop() {
             for maker in self.of(user) {

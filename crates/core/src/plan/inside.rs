@@ -87,7 +87,9 @@ impl<'p> Search<'p> {
     fn new(plan: &'p Plan) -> Self {
         let mut lengths = [plan.table.is_none(); MAX_NAME_BYTES + 1];
         if let Some(table) = &plan.table {
-            (0..plan.task_count()).for_each(|task| lengths[table.name(task).len()] = true);
+            for task in 0..plan.task_count() {
+                lengths[table.name(task).len()] = true;
+            }
         }
         Self { plan, lengths, gatherers: FxHashSet::default(), followed: 0 }
     }

@@ -228,7 +228,9 @@ impl Plan {
     }
 
     fn of_rows(rows: Rows, mut blocks: Vec<Block>, tail: Tail, fleet: &Fleet) -> Option<Self> {
-        blocks.iter_mut().enumerate().for_each(|(k, block)| block.keys = tail.block(k));
+        for (k, block) in blocks.iter_mut().enumerate() {
+            block.keys = tail.block(k);
+        }
         let empty = Self::empty(rows.name.clone(), rows.witnesses.clone(), tail.plan, fleet);
         Some(Self { table: Some(Table::new(rows, &blocks)?), blocks, ..empty })
     }
@@ -263,7 +265,9 @@ impl Plan {
     pub fn is_same_work(&self, other: &Self) -> bool {
         let sorted = |plan: &Self| {
             let mut def = plan.def.clone();
-            def.blocks.iter_mut().for_each(|block| block.each.sort_by(|a, b| a.0.cmp(&b.0)));
+            for block in &mut def.blocks {
+                block.each.sort_by(|a, b| a.0.cmp(&b.0));
+            }
             def
         };
         self.content_hash() == other.content_hash()

@@ -85,11 +85,15 @@ impl Reads<'_> {
     pub fn for_each(&self, mut visit: impl FnMut(&str)) {
         match (self.template, &self.plan.table) {
             (Some(template), _) if self.is_whole_block() => {
-                template.all().for_each(|it| visit(&it))
+                for it in template.all() {
+                    visit(&it);
+                }
             }
             (Some(template), _) => {
                 let names = self.combinations(template).flat_map(|it| template.expand(it));
-                names.for_each(|name| visit(&name));
+                for name in names {
+                    visit(&name);
+                }
             }
             (None, table) => {
                 let rows = table.iter().flat_map(|t| self.tasks.clone().map(|task| t.inputs(task)));

@@ -74,7 +74,9 @@ impl Repeat {
     /// Gives its variable among these that value.
     pub(super) fn fill_in(&self, variables: &mut [(String, Values)], value: &Values) {
         let own = variables.iter_mut().filter(|(name, _)| *name == self.variable);
-        own.for_each(|it| it.1 = value.clone());
+        for it in own {
+            it.1 = value.clone();
+        }
     }
 
     /// Its variable, as a block would list it.
@@ -94,16 +96,22 @@ impl PlanDef {
     /// Makes this the first repeat of a standing plan. Only its schedule is taken from `repeat`.
     pub(super) fn into_standing(mut self, mut repeat: Repeat) -> Self {
         (repeat.name, repeat.number) = (std::mem::take(&mut self.name), repeat.first);
-        self.blocks.iter_mut().for_each(|block| block.each.push(repeat.value()));
+        for block in &mut self.blocks {
+            block.each.push(repeat.value());
+        }
         // Tools that save a plan may reorder the keys of `each`, and it is still the same plan.
         let mut sorted = self.clone();
-        sorted.blocks.iter_mut().for_each(|block| block.each.sort_by(|a, b| a.0.cmp(&b.0)));
+        for block in &mut sorted.blocks {
+            block.each.sort_by(|a, b| a.0.cmp(&b.0));
+        }
         repeat.standing = digest_of(&(sorted.content_hash(), &repeat)).to_le_bytes();
         self.numbered(repeat)
     }
 
     fn numbered(mut self, repeat: Repeat) -> Self {
-        self.blocks.iter_mut().for_each(|block| repeat.fill_in(&mut block.each, &repeat.value().1));
+        for block in &mut self.blocks {
+            repeat.fill_in(&mut block.each, &repeat.value().1);
+        }
         self.name = format!("{}-{}", repeat.name, repeat.number);
         self.keys.retain(|key| !matches!(key, PlanKey::Repeat(_)));
         self.keys.insert(PlanKey::Repeat(repeat));

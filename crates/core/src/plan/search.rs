@@ -127,7 +127,9 @@ impl Plan {
         for block in self.names.candidates(name) {
             self.templates[block as usize].name.matches(name, |combinations, variant| {
                 // Two of a run are enough to show that the name is used twice.
-                combinations.take(2).for_each(|c| found(self.task(block, c, variant)));
+                for c in combinations.take(2) {
+                    found(self.task(block, c, variant));
+                }
             });
         }
     }

@@ -141,7 +141,9 @@ impl Prospect {
             *lost = *on_time * (1.0 - kept(future).clamp(0.0, 1.0) as f32);
             *on_time -= *lost;
         }
-        self.losses.extend((lost != [0.0; FUTURES]).then_some((limit, lost)));
+        if lost != [0.0; FUTURES] {
+            self.losses.push((limit, lost));
+        }
     }
 }
 

@@ -57,7 +57,9 @@ pub fn summarise(
 pub fn send_summary(summary: &[Listing], message_keys: usize, send: &mut impl FnMut(SyncMessage)) {
     let mut parts = summary.chunks(message_keys).map(<[_]>::to_vec);
     let last = parts.next_back().unwrap_or_default();
-    parts.for_each(|part| send(SyncMessage::SummaryPart(part)));
+    for part in parts {
+        send(SyncMessage::SummaryPart(part));
+    }
     send(SyncMessage::Summary(last));
 }
 
@@ -89,7 +91,9 @@ impl Listing {
         } else if shorten(digests) == self.digest {
             Choice::Skip
         } else if self.key.rank() > Rank::Ordinary {
-            duties.extend(changed_here.then_some((self.key, Choice::Send)));
+            if changed_here {
+                duties.insert(self.key, Choice::Send);
+            }
             Choice::Send
         } else if self.more == 0 && changed_here && is_ahead() {
             duties.insert(self.key, Choice::Compare);

@@ -53,7 +53,9 @@ impl NodeSet {
 
 impl Extend<NodeId> for NodeSet {
     fn extend<I: IntoIterator<Item = NodeId>>(&mut self, nodes: I) {
-        nodes.into_iter().for_each(|node| _ = self.insert(node));
+        for node in nodes {
+            self.insert(node);
+        }
     }
 }
 

@@ -226,7 +226,11 @@ impl Session {
                 self.merge(ledger, &parcel);
                 self.level = level.or(self.level);
             }
-            (SyncMessage::Stock(keys), _) => keys.into_iter().for_each(|key| self.pulls.add(key)),
+            (SyncMessage::Stock(keys), _) => {
+                for key in keys {
+                    self.pulls.add(key);
+                }
+            }
             (SyncMessage::Pull(key), _) => {
                 send(SyncMessage::Part(ledger.shard(key).map(Cow::into_owned)))
             }
@@ -299,8 +303,9 @@ impl Session {
         }
         let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
         send_facts(self.known.news(ledger, &headers), None, &self.limits, send);
-        Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes)
-            .for_each(|parcel| send(SyncMessage::Compare(parcel)));
+        for parcel in Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes) {
+            send(SyncMessage::Compare(parcel));
+        }
         send(SyncMessage::Compared);
         self.stage = Stage::Answering(owed);
     }
@@ -318,12 +323,18 @@ pub fn send_facts(
     send: &mut impl FnMut(SyncMessage),
 ) {
     let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);
-    stock.chunks(limits.message_keys).for_each(|keys| send(SyncMessage::Stock(keys.into())));
+    for keys in stock.chunks(limits.message_keys) {
+        send(SyncMessage::Stock(keys.into()));
+    }
     // A contact that is cut between parcels must not leave tokens without their definition, nor
     // findings without their tasks.
     shards.sort_by_key(|(key, _)| key.rank());
     let mut parcels: Vec<_> = Parcel::cut_at(shards, limits.parcel_bytes).collect();
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
-    parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));
-    last.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level }));
+    for parcel in parcels {
+        send(SyncMessage::Facts { parcel, level: None });
+    }
+    if let Some(parcel) = last {
+        send(SyncMessage::Facts { parcel, level });
+    }
 }

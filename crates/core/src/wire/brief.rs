@@ -61,7 +61,9 @@ impl Hash {
 
 fn check_of<'a>(hashes: impl Iterator<Item = &'a Hash>) -> Check {
     let mut hasher = blake3::Hasher::new();
-    hashes.for_each(|hash| _ = hasher.update(&hash.0));
+    for hash in hashes {
+        hasher.update(&hash.0);
+    }
     *hasher.finalize().as_bytes().first_chunk().expect("a check is shorter than a hash")
 }
 
@@ -75,7 +77,9 @@ impl Manifest {
     pub fn completed(&self, hashes: &[Hash]) -> Option<Self> {
         (hashes.len() == self.items.len() && check_of(hashes.iter()) == self.check()).then(|| {
             let mut whole = self.clone();
-            whole.items.iter_mut().zip(hashes).for_each(|(item, &hash)| item.blob.hash = hash);
+            for (item, &hash) in whole.items.iter_mut().zip(hashes) {
+                item.blob.hash = hash;
+            }
             whole
         })
     }

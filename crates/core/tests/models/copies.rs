@@ -85,7 +85,9 @@ impl World {
     /// What a node that had heard everything would know.
     fn truth(&self) -> PackCell {
         let mut cell = PackCell::default();
-        self.written.iter().for_each(|&token| cell.join(&fact(token)));
+        for &token in &self.written {
+            cell.join(&fact(token));
+        }
         cell
     }
 
@@ -149,7 +151,9 @@ impl Copies {
             if self.has(Flaw::CountsAnyTwoTokens) {
                 cell.top.retain(|token| token.node != node(index));
             }
-            [a, b].into_iter().for_each(|&token| cell.join(&fact(token)));
+            for &token in [a, b] {
+                cell.join(&fact(token));
+            }
             if cell.acknowledgments(node(index), |_| false).is_some() && !cells.contains(&cell) {
                 cells.push(cell);
             }
@@ -162,9 +166,13 @@ impl Copies {
         let mut nodes = world.nodes.clone();
         let mut truth = world.truth();
         for _ in 0..4 * nodes.len() {
-            nodes.iter_mut().for_each(|holder| holder.cell = truth.clone());
+            for holder in &mut nodes {
+                holder.cell = truth.clone();
+            }
             let speeches = nodes.iter().enumerate().filter_map(|(k, n)| self.speech(k, n, None));
-            speeches.for_each(|fact| truth.join(&fact));
+            for fact in speeches {
+                truth.join(&fact);
+            }
             if truth != nodes[0].cell {
                 continue;
             }

@@ -113,9 +113,13 @@ impl Peer {
     }
 
     fn hear(&mut self, news: &News) {
-        news.beacons.iter().for_each(|&beacon| self.clocks.hear(beacon, self.now));
+        for &beacon in &news.beacons {
+            self.clocks.hear(beacon, self.now);
+        }
         self.cell.join(&news.cell);
-        self.cell.leases.iter().for_each(|lease| self.clocks.notice(lease.clock, self.now));
+        for lease in &self.cell.leases {
+            self.clocks.notice(lease.clock, self.now);
+        }
     }
 }
 
@@ -252,7 +256,9 @@ impl Model for Leases {
         let lease = self.write_lease(&mut world, 0);
         world.peers[0].cell = world.peers[0].clocks.mint(node(0), lease, 0);
         for news in world.peers.iter().map(Peer::news).collect::<Vec<_>>() {
-            world.peers.iter_mut().for_each(|peer| peer.hear(&news));
+            for peer in &mut world.peers {
+                peer.hear(&news);
+            }
         }
         world
     }
@@ -261,7 +267,9 @@ impl Model for Leases {
         let mut steps = Vec::new();
         if world.events < self.events && world.time >= Millis::from(self.idle_ticks) * TICK {
             steps.extend((0..NODES).flat_map(|index| self.events(world, index)));
-            steps.iter_mut().for_each(|(_, next)| next.events += 1);
+            for (_, next) in &mut steps {
+                next.events += 1;
+            }
         }
         if world.time < Millis::from(self.ticks) * TICK {
             // Each node gets a tick of its own, so that random walks let time pass.

@@ -45,7 +45,9 @@ fn fail(bench: &mut Bench, node: usize) -> bool {
 /// Ends all runs for a while, each with other bytes.
 fn disagree(bench: &mut Bench) {
     for _ in 0..2 * NODES {
-        (0..NODES).for_each(|node| _ = bench.finish(node, true));
+        for node in 0..NODES {
+            bench.finish(node, true);
+        }
         bench.wait(MINUTE);
         bench.drain();
     }
@@ -99,7 +101,11 @@ fn a_plan_has_lost_its_witnesses_exactly_if_it_can_accept_nothing_more() {
         bench.link_all();
         let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &["go"], false)]));
         bench.run_until(|bench| bench.now > 60 * MINUTE);
-        (left..NODES).for_each(|gone| (0..NODES).for_each(|peer| bench.cut(gone, peer)));
+        for gone in left..NODES {
+            for peer in 0..NODES {
+                bench.cut(gone, peer);
+            }
+        }
         for node in (0..left).filter(|_| restarts) {
             bench.restart(node, bench.hosts[node].disk.clone());
         }
@@ -164,7 +170,9 @@ fn a_task_fails_once_the_fleet_no_longer_has_its_version() {
     };
     upgrade(&mut bench, 0);
     assert_eq!(stages(&bench, id), [Stage::Waiting], "its peers can still run it");
-    (1..NODES).for_each(|node| upgrade(&mut bench, node));
+    for node in 1..NODES {
+        upgrade(&mut bench, node);
+    }
     assert!(stages(&bench, id)[0].is_ailing());
     bench.wait(10 * MINUTE);
     bench.drain();
@@ -258,7 +266,9 @@ fn a_task_of_an_old_version_has_not_failed_while_its_holder_may_be_running_it() 
     let id = bench.submit(0, &plan(0..4, vec![BlockDef { near, ..block("t", 1, &["go"], false) }]));
     bench.drain();
     set_version(&mut bench, "2", false);
-    (0..5).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    for node in 0..5 {
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
     bench.put(5, "go", "go");
     assert!(bench.finish(5, false));
     bench.link_among(0..5);
@@ -293,7 +303,9 @@ fn witnesses_whose_fleet_file_is_older_than_a_task_do_not_give_up_on_it() {
     let newer = BlockDef { near: Some("node-5".into()), ..newer };
     let task = TaskId { plan: bench.submit(5, &plan(0..4, vec![newer])), index: 0 };
     bench.drain();
-    (0..5).for_each(|node| bench.cut(node, 5));
+    for node in 0..5 {
+        bench.cut(node, 5);
+    }
     for _ in 0..6 {
         bench.wait(10 * MINUTE);
         bench.drain();
@@ -312,7 +324,9 @@ const FULL_OF_RECORDS: Space = (9_000_000_000, u64::MAX / 2);
 
 fn measure(bench: &mut Bench, (metadata_bytes, free_bytes): Space) {
     let disk = || Event::Disk { metadata_bytes, free_bytes };
-    (0..NODES).for_each(|node| bench.handle(node, disk()));
+    for node in 0..NODES {
+        bench.handle(node, disk());
+    }
 }
 
 /// A task for these nodes, whose output of this size has found no room three times.
@@ -516,7 +530,11 @@ fn accepted_beside_a_duplicate(
     let blocks = vec![BlockDef { near, deliver, ..block("mesh", 1, &["raw/go"], false) }];
     let mesh = TaskId { plan: bench.submit(0, &plan(0..3, blocks)), index: 0 };
     bench.run_until(|_| false);
-    (0..3).for_each(|a| (3..NODES).for_each(|b| bench.cut(a, b)));
+    for a in 0..3 {
+        for b in 3..NODES {
+            bench.cut(a, b);
+        }
+    }
     bench.put(0, "raw/go", "go");
     assert!(bench.run_until(|bench| bench.finals.contains(&mesh)));
     bench.slow_jobs = true;
@@ -557,7 +575,11 @@ fn a_delivered_run_is_read_for_ten_minutes_though_another_was_accepted() {
     let blocks = vec![BlockDef { near, deliver, ..block("mesh", 1, &["raw/go"], false) }];
     let mesh = TaskId { plan: bench.submit(0, &plan(0..3, blocks)), index: 0 };
     bench.run_until(|_| false);
-    (0..NODES).for_each(|peer| [3, 4].into_iter().for_each(|node| bench.cut(node, peer)));
+    for peer in 0..NODES {
+        for node in [3, 4] {
+            bench.cut(node, peer);
+        }
+    }
     bench.put(0, "raw/go", "go");
     assert!(bench.run_until(|bench| bench.finals.contains(&mesh)));
     // Node 4 carries the news of that, and no bytes.
@@ -615,7 +637,9 @@ fn a_late_run_settles_a_failed_task_only_after_a_retry() {
     let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &[], true) };
     let task = TaskId { plan: bench.submit(0, &plan(0..3, vec![mesh])), index: 0 };
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-    (0..5).for_each(|node| bench.cut(node, 5));
+    for node in 0..5 {
+        bench.cut(node, 5);
+    }
     assert!(bench.finish(5, false));
     for run in 0..5 {
         assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
@@ -641,10 +665,16 @@ fn failed_in_a_minority() -> (Bench, TaskId) {
     let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &["raw/go"], false) };
     let task = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
     bench.run_until(|_| false);
-    (0..3).for_each(|a| (3..NODES).for_each(|b| bench.cut(a, b)));
+    for a in 0..3 {
+        for b in 3..NODES {
+            bench.cut(a, b);
+        }
+    }
     bench.put(5, "raw/go", "go");
     for _ in 0..30 {
-        (3..NODES).for_each(|node| _ = fail(&mut bench, node));
+        for node in 3..NODES {
+            fail(&mut bench, node);
+        }
         bench.wait(MINUTE);
         bench.drain();
     }
@@ -673,9 +703,13 @@ fn a_minority_that_sees_a_dead_end_keeps_no_sound_run_from_being_accepted() {
     let (mut bench, task) = failed_in_a_minority();
     bench.put(0, "raw/go", "go");
     assert!(bench.run_until(|bench| bench.hosts[..3].iter().any(|host| !host.jobs.is_empty())));
-    (0..3).for_each(|node| _ = bench.finish(node, false));
+    for node in 0..3 {
+        bench.finish(node, false);
+    }
     // The next term must then respect all that the minority has said.
-    (0..3).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    for node in 0..3 {
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.contains(&task)));
 }

@@ -191,7 +191,9 @@ fn that_round_is_kept_until_the_nodes_have_stopped_going_down() {
     for _ in 0..20 {
         play(&mut bench, 5, |_, _| End::Kills);
         bench.wait(HOUR / 2);
-        (1..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+        for node in 1..NODES {
+            bench.restart(node, bench.hosts[node].disk.clone());
+        }
         bench.link_all();
     }
     for _ in 0..2 {
@@ -311,7 +313,9 @@ fn install(bench: &mut Bench, node: usize, is_installed: bool) {
 }
 
 fn link_in_a_chain(bench: &mut Bench) {
-    (1..NODES).for_each(|node| bench.link(node - 1, node));
+    for node in 1..NODES {
+        bench.link(node - 1, node);
+    }
 }
 
 #[test]
@@ -321,7 +325,9 @@ fn a_task_fails_though_fewer_than_three_nodes_have_its_program() {
         for (is_large, hosts) in cases {
             let mut bench = if is_large { Bench::in_a_large_fleet() } else { Bench::new() };
             bench.slow_jobs = true;
-            (0..NODES).for_each(|node| install(&mut bench, node, hosts.contains(&node)));
+            for node in 0..NODES {
+                install(&mut bench, node, hosts.contains(&node));
+            }
             link(&mut bench);
             let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &[], false)]));
             let runs = play_for_hours(&mut bench, 24, |_, _| End::Fails);
@@ -336,7 +342,9 @@ fn a_task_fails_though_fewer_than_three_nodes_have_its_program() {
 fn a_retry_waits_for_a_node_only_until_that_says_that_it_lacks_the_program() {
     let mut bench = Bench::new();
     bench.slow_jobs = true;
-    (0..NODES).for_each(|node| install(&mut bench, node, node == 2 || node == 5));
+    for node in 0..NODES {
+        install(&mut bench, node, node == 2 || node == 5);
+    }
     bench.link_all();
     bench.drain();
     install(&mut bench, 5, false);
@@ -351,7 +359,9 @@ fn a_retry_waits_for_a_node_only_until_that_says_that_it_lacks_the_program() {
 fn a_node_that_has_got_the_program_since_has_its_turn() {
     let mut bench = Bench::new();
     bench.slow_jobs = true;
-    (0..NODES).for_each(|node| install(&mut bench, node, node == 2));
+    for node in 0..NODES {
+        install(&mut bench, node, node == 2);
+    }
     bench.link_all();
     bench.drain();
     install(&mut bench, 3, true);
@@ -369,7 +379,9 @@ fn tried_on_one_of_two(absent: usize, end: End) -> (Bench, PlanId) {
     let near = Some("node-2".into());
     let (mut bench, id) = linked(vec![BlockDef { keys, near, ..block("t", 1, &["go"], false) }]);
     bench.drain();
-    (0..NODES).for_each(|peer| bench.cut(absent, peer));
+    for peer in 0..NODES {
+        bench.cut(absent, peer);
+    }
     bench.put(2, "go", "go");
     play(&mut bench, 100, |_, _| end);
     let cell = bench.hosts[2].node.ledger().task(TaskId { plan: id, index: 0 }).unwrap();

@@ -18,7 +18,9 @@ use crate::known_issues::waiting;
 use crate::{block, plan};
 
 fn lose(bench: &mut Bench, node: usize) {
-    (0..NODES).for_each(|peer| bench.cut(node, peer));
+    for peer in 0..NODES {
+        bench.cut(node, peer);
+    }
 }
 
 #[test]
@@ -44,7 +46,9 @@ fn a_plan_is_refused_once_its_witnesses_term_has_lost_too_many() {
     lose(&mut bench, 1);
     bench.wait(HOUR);
     bench.command(0, Command::Retire(NodeId(1))).unwrap();
-    (2..NODES).for_each(|node| bench.link(0, node));
+    for node in 2..NODES {
+        bench.link(0, node);
+    }
     bench.run_until(|_| false);
     let submit = Command::Submit(plan(0..0, vec![block("t", 1, &[], false)]));
     let refusal = bench.command(0, submit).unwrap_err().to_string();
@@ -66,7 +70,9 @@ fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
     let mut bench = Bench::founded_by(2);
     bench.link_all();
     bench.run_until(|_| false);
-    (2..NODES).for_each(|node| lose(&mut bench, node));
+    for node in 2..NODES {
+        lose(&mut bench, node);
+    }
     let task = BlockDef { near: Some("node-0".into()), ..block("t", 1, &[], false) };
     let plan = bench.submit(0, &plan(0..2, vec![task]));
     let is_final = bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 }));
@@ -78,7 +84,9 @@ fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
 fn retiring_a_living_one_of_three_witnesses_undoes_no_acceptance() {
     let (mut bench, task) = waiting(0..3, 0);
     let before = bench.hosts[1].disk.clone();
-    (2..NODES).for_each(|node| lose(&mut bench, node));
+    for node in 2..NODES {
+        lose(&mut bench, node);
+    }
     bench.put(0, "raw/go", "go");
     assert!(bench.run_until(|bench| bench.finals.contains(&task)));
     bench.restart(1, before);
@@ -87,7 +95,9 @@ fn retiring_a_living_one_of_three_witnesses_undoes_no_acceptance() {
     bench.slow_jobs = true;
     bench.put(2, "raw/go", "go");
     bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty()));
-    (1..NODES).for_each(|node| _ = bench.finish(node, true));
+    for node in 1..NODES {
+        bench.finish(node, true);
+    }
     bench.run_until(|_| false);
 }
 
@@ -103,7 +113,9 @@ fn a_task_for_an_added_node_has_not_failed_where_the_fleet_file_lacks_that() {
         Arc::make_mut(&mut bench.fleet).nodes.pop();
         bench.restart(2, Default::default());
         bench.fleet = grown;
-        [0, 1, 3, 4, ADDED].into_iter().for_each(|node| bench.restart(node, Default::default()));
+        for node in [0, 1, 3, 4, ADDED] {
+            bench.restart(node, Default::default());
+        }
         bench.link_among(0..ADDED);
         if has_started {
             bench.link(0, ADDED);

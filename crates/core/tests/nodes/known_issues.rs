@@ -13,7 +13,9 @@ fn on(node: usize, block: BlockDef) -> BlockDef {
 }
 
 fn isolate(bench: &mut Bench, node: usize) {
-    (0..NODES).for_each(|peer| bench.cut(node, peer));
+    for peer in 0..NODES {
+        bench.cut(node, peer);
+    }
 }
 
 /// All nodes know a plan of one task, which waits on node `near` for `raw/go`.
@@ -30,7 +32,9 @@ pub fn waiting(witnesses: std::ops::Range<u16>, near: usize) -> (Bench, TaskId) 
 fn a_group_accepts_though_one_witness_is_lost_another_cut_off_and_the_home_restarts() {
     let (mut bench, task) = waiting(0..4, 0);
     bench.restart(0, bench.hosts[0].disk.clone());
-    [4, 5].into_iter().for_each(|node| isolate(&mut bench, node));
+    for node in [4, 5] {
+        isolate(&mut bench, node);
+    }
     bench.link_among(0..4);
     bench.put(0, "raw/go", "go");
     let is_final = bench.run_until(|bench| bench.finals.contains(&task));
@@ -40,7 +44,9 @@ fn a_group_accepts_though_one_witness_is_lost_another_cut_off_and_the_home_resta
 /// Three pairs each run a task and vote for their own result, and then all meet.
 pub fn split_votes() -> (Bench, TaskId) {
     let (mut bench, task) = waiting(0..6, 0);
-    (0..NODES).for_each(|node| isolate(&mut bench, node));
+    for node in 0..NODES {
+        isolate(&mut bench, node);
+    }
     bench.slow_jobs = true;
     for (node, peer) in [(0, 1), (2, 3), (4, 5)] {
         bench.link(node, peer);
@@ -70,7 +76,9 @@ fn a_task_is_accepted_though_two_differing_runs_got_votes() {
 fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
     const INPUTS: u32 = 100_000;
     let mut bench = Bench::new();
-    (1..=INPUTS).for_each(|k| bench.put(5, &format!("raw/{k}"), &k.to_string()));
+    for k in 1..=INPUTS {
+        bench.put(5, &format!("raw/{k}"), &k.to_string());
+    }
     let wide = on(5, block("wide", 1, &[&format!("raw/{{1..{INPUTS}}}")], false));
     bench.submit(5, &plan(0..4, vec![wide]));
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));

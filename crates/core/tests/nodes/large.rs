@@ -9,7 +9,9 @@ use crate::{block, plan};
 
 fn chain(nodes: &[usize]) -> Bench {
     let mut bench = Bench::in_a_large_fleet();
-    nodes.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
+    for pair in nodes.windows(2) {
+        bench.link(pair[0], pair[1]);
+    }
     bench.run_until(|_| false);
     bench
 }

@@ -48,7 +48,9 @@ fn late_tasks_count_against_their_own_priority() {
 #[test]
 fn a_task_is_judged_by_when_it_was_accepted_and_not_by_when_its_home_hears() {
     let (mut bench, id) = waiting();
-    (0..NODES).for_each(|peer| bench.cut(HOME, peer));
+    for peer in 0..NODES {
+        bench.cut(HOME, peer);
+    }
     finish(&mut bench);
     bench.restart(HOME, bench.hosts[HOME].disk.clone());
     for host in &bench.hosts {

@@ -161,7 +161,9 @@ fn play(seed: u64, twins: bool, unsure: &[usize]) -> [usize; 4] {
     let tasks = || ids.iter().flat_map(of_plan);
     bench.run_until(|bench| all_agree(bench) && tasks().all(|task| bench.finals.contains(&task)));
 
-    ids.iter().for_each(|&id| check_accepted(&bench, &plan, id));
+    for &id in &ids {
+        check_accepted(&bench, &plan, id);
+    }
     assert!(all_agree(&bench), "the nodes disagree on their tokens");
     let cell = |task| bench.hosts[0].node.ledger().task(task).unwrap();
     let open: Vec<_> = tasks().filter(|task| !bench.finals.contains(task)).collect();

@@ -61,7 +61,9 @@ fn release(bench: &mut Bench, name: &str, nodes: usize) {
             |bench| (0..nodes).all(|it| bench.hosts[it].node.locate(name).is_none())
         )
     );
-    (0..nodes).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    for node in 0..nodes {
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
     bench.link_among(0..nodes);
 }
 
@@ -126,7 +128,9 @@ fn a_wrong_run_of_a_twin_plan_is_outvoted_and_the_name_keeps_one_hash() {
     // Its witnesses are out of its reach until node 0 has seen both results.
     let second = task(bench.submit(5, &plan(1..5, vec![here("node-5")])), 0);
     assert!(bench.finish(5, true));
-    (1..4).for_each(|peer| bench.cut(0, peer));
+    for peer in 1..4 {
+        bench.cut(0, peer);
+    }
     bench.link(0, 5);
     assert!(bench.run_until(|bench| bench.hosts[5].node.inspect(0).is_flagged(second)));
     bench.link_all();
@@ -248,7 +252,9 @@ fn a_result_never_stands_in_for_raw_data_of_its_name() {
 fn a_flag_reaches_what_was_built_on_it_in_any_plan_and_nothing_else() {
     let mut bench = Bench::new();
     bench.link_among(0..5);
-    (1..=2).for_each(|k| bench.put(0, &format!("raw/{k}"), "one"));
+    for k in 1..=2 {
+        bench.put(0, &format!("raw/{k}"), "one");
+    }
     let first = vec![block("a", 2, &["raw/{i}"], false), block("b", 2, &["a/{i}"], false)];
     bench.submit(0, &plan(0..4, first));
     let later = bench.submit(0, &plan(0..4, vec![block("c", 2, &["b/{i}"], false)]));

@@ -46,7 +46,9 @@ fn it_is_accepted_and_drained_to_the_landers_and_comes_home_when_fetched() {
 #[test]
 fn a_late_duplicate_that_differs_is_flagged_before_its_bytes_have_moved() {
     let (mut bench, task) = given();
-    (0..NODES).for_each(|peer| bench.cut(4, peer));
+    for peer in 0..NODES {
+        bench.cut(4, peer);
+    }
     bench.finish(4, true);
     assert!(bench.run_until(|bench| bench.accepted.contains_key(&task)));
     for _ in 0..5 {

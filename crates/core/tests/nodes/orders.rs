@@ -58,7 +58,11 @@ fn with_pinned_data() -> Bench {
     bench.put(0, "raw/1", "one");
     pin(&mut bench, 0, true);
     bench.run_until(|_| false);
-    (2..6).for_each(|rover| (0..rover).for_each(|peer| bench.cut(peer, rover)));
+    for rover in 2..6 {
+        for peer in 0..rover {
+            bench.cut(peer, rover);
+        }
+    }
     bench
 }
 

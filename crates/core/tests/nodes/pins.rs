@@ -123,7 +123,9 @@ fn the_pins_of_format_1_4_are_kept_however_many_names_were_unpinned() {
 #[test]
 fn a_pin_crosses_busy_nodes_ahead_of_a_later_release() {
     let mut bench = Bench::new();
-    (1..NODES).for_each(|node| bench.link(node - 1, node));
+    for node in 1..NODES {
+        bench.link(node - 1, node);
+    }
     bench.put(0, "raw/1", "one");
     bench.run_until(|_| false);
     bench.slow_jobs = true;
@@ -206,7 +208,9 @@ fn a_release_in_the_opening_of_a_contact_follows_the_pins_before_it() {
     bench.link_all();
     bench.put(5, "raw/1", "one");
     bench.run_until(|_| false);
-    (0..NODES).for_each(|peer| bench.cut(5, peer));
+    for peer in 0..NODES {
+        bench.cut(5, peer);
+    }
     let pin = Command::Pin { node: NodeId(0), names: vec!["raw/1".into()], keep: true };
     bench.command(5, pin).unwrap();
     bench.link(0, 5);
@@ -304,7 +308,9 @@ fn brief_contacts_finish_an_exchange_that_leaves_only_one_side_level() {
         }
         meet_briefly(&mut bench, 400_000);
         assert!(releases(&bench, 0) < releases(&bench, 5));
-        (0..8).for_each(|_| meet_briefly(&mut bench, 400_000));
+        for _ in 0..8 {
+            meet_briefly(&mut bench, 400_000);
+        }
         assert_eq!(releases(&bench, 0), releases(&bench, 5), "{restarts}");
     }
 }
@@ -383,7 +389,11 @@ fn a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data() {
         bench.command(4, Command::Fetch(vec!["raw/1".into()])).unwrap();
         bench.run_until(|_| false);
         assert!(bench.hosts[4].node.locate("raw/1").is_some());
-        (0..4).for_each(|peer| [4, 5].into_iter().for_each(|rover| bench.cut(rover, peer)));
+        for peer in 0..4 {
+            for rover in [4, 5] {
+                bench.cut(rover, peer);
+            }
+        }
         let mut all = names(0..20_000);
         all.push("raw/1".into());
         for keep in [true, false] {
@@ -417,7 +427,11 @@ fn released_data_comes_back_only_for_a_pin_that_no_unpin_has_ended() {
         bench.put(0, "raw/1", "one");
         bench.command(4, Command::Fetch(vec!["raw/1".into()])).unwrap();
         bench.run_until(|_| false);
-        (3..NODES).for_each(|node| (0..node).for_each(|peer| bench.cut(node, peer)));
+        for node in 3..NODES {
+            for peer in 0..node {
+                bench.cut(node, peer);
+            }
+        }
         let names = (0..900).map(|number| format!("raw/{number}"));
         let pin = |keep| Command::Pin { node: NodeId(1), names: names.clone().collect(), keep };
         bench.command(giver, pin(true)).unwrap();
@@ -463,7 +477,9 @@ fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends()
         for (giver, keeper, messages) in (1..14).flat_map(|it| [(5, 0, it), (2, 4, it)]) {
             let mut bench = Bench::new();
             let others = Vec::from_iter((0..NODES).filter(|&node| node != giver));
-            others.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
+            for pair in others.windows(2) {
+                bench.link(pair[0], pair[1]);
+            }
             bench.put(0, "raw/1", "one");
             let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never/{i}"], false)]);
             let old = bench.submit(keeper, &reader("old"));
@@ -520,7 +536,9 @@ fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends()
                     Command::Submit(plan(0..4, vec![block("new", 1, &["raw/1", "later"], false)]))
                 }
             });
-            holding.into_iter().for_each(|command| _ = bench.command(giver, command).unwrap());
+            if let Some(command) = holding {
+                bench.command(giver, command).unwrap();
+            }
             let is_by_seal =
                 messages % 2 == 0 && !matches!(hold, Some(Hold::Retry | Hold::RetryOfRepeats));
             let letting_go = if is_by_seal { seal("never/") } else { order(old, 0, Order::Cancel) };
@@ -533,10 +551,14 @@ fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends()
             bench.cut(keeper, giver);
             rest(&mut bench);
             if hold.is_some() {
-                (0..2).for_each(|lander| bench.squeeze(lander));
+                for lander in 0..2 {
+                    bench.squeeze(lander);
+                }
             }
             bench.link(keeper, giver);
-            (0..2).for_each(|_| rest(&mut bench));
+            for _ in 0..2 {
+                rest(&mut bench);
+            }
             let kept = [0, 1].map(|lander| bench.hosts[lander].node.locate("raw/1").is_some());
             assert_eq!(kept, [hold.is_some(); 2], "{hold:?} {is_in_contact} {giver} {messages}");
         }
@@ -564,7 +586,9 @@ fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_en
             .command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
             .unwrap();
         bench.run_until(|_| false);
-        (0..5).for_each(|peer| bench.cut(5, peer));
+        for peer in 0..5 {
+            bench.cut(5, peer);
+        }
         for command in [pin(1, names(0..20_000), true), pin(1, item(), true), pin(0, item(), false)]
         {
             bench.command(5, command).unwrap();

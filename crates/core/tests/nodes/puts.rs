@@ -195,8 +195,12 @@ fn a_loop_of_puts_ends_on_a_steady_link_however_long_a_copy_takes() {
             }
             let ((out, packs), (back, _)) = (bench.underway(ROVER, 0), bench.underway(0, ROVER));
             bench.wait(2 * SECOND);
-            (0..out).for_each(|_| _ = bench.deliver(ROVER, 0));
-            (0..back).for_each(|_| _ = bench.deliver(0, ROVER));
+            for _ in 0..out {
+                bench.deliver(ROVER, 0);
+            }
+            for _ in 0..back {
+                bench.deliver(0, ROVER);
+            }
             copied += packs.min(1);
             if copied == steps_a_copy {
                 copied = 0;

@@ -66,7 +66,9 @@ fn a_seal_lists_what_the_disk_lost_however_long_ago() {
     // A rover tells it of the lost pack, and then nobody is in reach for a long time.
     bench.restart(ROVER, Disk::new());
     bench.link(4, ROVER);
-    (0..4).for_each(|node| bench.cut(4, node));
+    for node in 0..4 {
+        bench.cut(4, node);
+    }
     bench.put(ROVER, "raw/2", "two");
     rest(&mut bench);
     bench.wait(10 * SOL);
@@ -233,14 +235,20 @@ fn under_random_cuts_losses_and_seals_no_frame_is_left_out_unflagged() {
                 3 => _ = seal(&mut bench),
                 4 => _ = bench.try_put(ROVER, &format!("raw/{}", 1 + a % 4), "frame"),
                 5..8 => bench.link(a, b),
-                8..16 => (0..NODES).for_each(|peer| bench.cut(a, peer)),
+                8..16 => {
+                    for peer in 0..NODES {
+                        bench.cut(a, peer);
+                    }
+                }
                 _ => bench.link(ROVER, a),
             }
             bench.wait(dice.random_range(0..HOUR));
             bench.drain();
         }
         bench.link_all();
-        (0..2).for_each(|_| rest(&mut bench));
+        for _ in 0..2 {
+            rest(&mut bench);
+        }
         let exists = |k: &u32| bench.hosts[0].node.locate(&format!("raw/{}", k + 1)).is_some();
         let frames = Vec::from_iter((0..4).filter(exists));
         for k in &frames {
@@ -392,7 +400,11 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
             bench.command(at, Command::Order { plan, tasks: vec![map.alone()], order }).unwrap();
         };
         // Too few of its witnesses are in reach for a verdict.
-        (0..NODES).for_each(|peer| [2, 3].into_iter().for_each(|it| bench.cut(it, peer)));
+        for peer in 0..NODES {
+            for it in [2, 3] {
+                bench.cut(it, peer);
+            }
+        }
         assert!(bench.run_until(|bench| bench.hosts[1].node.locate("map/1").is_some()));
         give(&mut bench, 0, Order::Cancel);
         let names = vec!["map/1".into()];

@@ -22,7 +22,9 @@ fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
         let sol = ["12", "{sol}"][case as usize];
         let mut bench = Bench::new();
         bench.link(0, 1);
-        (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
+        for k in 0..FRAMES {
+            bench.put(0, &frame(k), "frame");
+        }
         for name in ["a", "b", "c"] {
             let blocks = (0..40).map(|cam| {
                 let input = format!("raw/rover-{{i}}/sol-{sol}/0/cam-{cam}");
@@ -52,7 +54,9 @@ fn a_release_beside_many_standing_plans_is_judged_in_turns() {
     let frame = |k: usize| format!("raw/sol-3/{k}");
     let mut bench = Bench::new();
     bench.link_all();
-    (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
+    for k in 0..FRAMES {
+        bench.put(0, &frame(k), "frame");
+    }
     for name in (0..100).map(|k| format!("plan-{k}")) {
         let reader = block(&format!("{name}/{{sol}}"), 1, &["raw/sol-{sol}/0"], false);
         let def = standing(&bench, &name, [reader].into_iter()).def().clone();

@@ -66,7 +66,9 @@ fn a_cut_output_loses_whether_or_not_another_node_may_run_the_task() {
 #[test]
 fn a_rover_that_is_cut_off_makes_both_runs_at_once_and_no_more() {
     let (mut bench, task) = waiting(None);
-    (0..5).for_each(|node| bench.cut(node, 5));
+    for node in 0..5 {
+        bench.cut(node, 5);
+    }
     bench.put(5, "raw/go", "go");
     assert!(bench.finish(5, false) && bench.finish(5, false));
     assert!(!bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
@@ -77,7 +79,9 @@ fn a_rover_that_is_cut_off_makes_both_runs_at_once_and_no_more() {
 #[test]
 fn so_does_one_whose_neighbour_never_gets_the_inputs() {
     let (mut bench, _) = waiting(None);
-    (0..4).for_each(|node| bench.cut(node, 5));
+    for node in 0..4 {
+        bench.cut(node, 5);
+    }
     bench.put(5, "raw/go", "go");
     assert!(bench.finish(5, false));
     assert!(bench.hosts[5].jobs.is_empty(), "the neighbour has no turn");
@@ -101,7 +105,9 @@ fn and_one_whose_neighbour_is_lost_with_the_token_or_fails() {
             let blob = job.inputs[0].1.blob;
             bench.handle(4, Event::Failed { job: job.id, log: Staged(0), blob });
         } else {
-            (0..NODES).for_each(|node| bench.cut(node, 4));
+            for node in 0..NODES {
+                bench.cut(node, 4);
+            }
         }
         assert_eq!(run(&mut bench, false), 5);
         assert!(is_accepted_whole(&mut bench, task));

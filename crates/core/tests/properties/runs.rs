@@ -35,7 +35,9 @@ fn compact(facts: &[(Range<u32>, TaskCell)]) -> Runs<TaskCell> {
 fn naive(facts: &[(Range<u32>, TaskCell)]) -> Naive {
     let mut cells: Naive = vec![None; INDICES as usize];
     for (range, fact) in facts {
-        range.clone().for_each(|index| cells[index as usize].get_or_insert_default().join(fact));
+        for index in range.clone() {
+            cells[index as usize].get_or_insert_default().join(fact);
+        }
     }
     cells
 }
@@ -78,7 +80,9 @@ proptest! {
     fn digests_are_equal_exactly_when_contents_are(a in facts(), b in facts()) {
         let mut rebuilt = Runs::default();
         for (index, cell) in (0..).zip(naive(&a)) {
-            cell.into_iter().for_each(|cell| rebuilt.push(index..index + 1, Shared::new(cell)));
+            if let Some(cell) = cell {
+                rebuilt.push(index..index + 1, Shared::new(cell));
+            }
         }
         prop_assert_eq!(compact(&a).digest(), rebuilt.digest());
         let more = merged(&rebuilt, &compact(&b));

@@ -149,7 +149,9 @@ impl Load {
             match lander.feed(&FeedQuery { cursor: cursor.clone(), wait_ms: 10_000 }).await {
                 Ok(feed) => {
                     let finals = feed.events.iter().filter(|event| event.kind == FeedKind::Final);
-                    finals.for_each(|event| self.timeline.end(Measure::Accepted, &event.name));
+                    for event in finals {
+                        self.timeline.end(Measure::Accepted, &event.name);
+                    }
                     cursor = Some(feed.cursor);
                 }
                 Err(error) => {

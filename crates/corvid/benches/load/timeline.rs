@@ -43,7 +43,9 @@ impl Timeline {
 
     pub fn end(&self, measure: Measure, name: &str) {
         let due = self.notes().open.remove(&(measure, name.into()));
-        due.into_iter().for_each(|due| self.add(measure, due, due.elapsed()));
+        if let Some(due) = due {
+            self.add(measure, due, due.elapsed());
+        }
     }
 
     pub fn add(&self, measure: Measure, at: Instant, value: Duration) {
@@ -58,7 +60,9 @@ impl Timeline {
     /// What has not ended counts with the time that it has taken so far.
     pub fn print(&self) {
         let open = std::mem::take(&mut self.notes().open);
-        open.iter().for_each(|(&(measure, _), &due)| self.add(measure, due, due.elapsed()));
+        for (&(measure, _), &due) in &open {
+            self.add(measure, due, due.elapsed());
+        }
         let Notes { rows, errors, .. } = std::mem::take(&mut *self.notes());
         println!("due at, s | accepted: median | p99 | saved: worst | tokens behind");
         for (at_s, mut row) in rows {
@@ -74,6 +78,8 @@ impl Timeline {
         let left = |wanted| open.keys().filter(|(measure, _)| *measure == wanted).count();
         let (tasks, items) = (left(Measure::Accepted), left(Measure::Saved));
         println!("{tasks} tasks were never accepted, and {items} followed items never saved");
-        errors.iter().for_each(|(error, count)| println!("{count} times: {error}"));
+        for (error, count) in &errors {
+            println!("{count} times: {error}");
+        }
     }
 }

@@ -111,7 +111,9 @@ impl Stage {
 
     async fn restart(&mut self, time_scale: f64) -> Result<()> {
         let mut settings = self.home().settings().clone();
-        settings.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.time_scale = time_scale);
+        if let Some(rehearsal) = &mut settings.rehearsal {
+            rehearsal.time_scale = time_scale;
+        }
         self.home().kill();
         fs::write(self.home().dir().join("node.toml"), settings.to_toml()?)?;
         self.client = self.home().start().await?;

@@ -31,7 +31,9 @@ struct Summary {
 
 pub fn run(args: Args) -> Outcome {
     let scenario = Scenario::read(&args.scenario).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &scenario.warnings {
+        note!("warning: {warning}");
+    }
     let (nodes, tasks) = (scenario.fleet.nodes.len(), scenario.all_tasks().task_count());
     let ceiling = match &args.delivered_to {
         Some(name) => {

@@ -144,8 +144,9 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         let trace = read_trace(path, &fleet, &options)?;
         warnings = trace.warnings();
         let unhinted = plan.blocks().iter().all(|block| plan.near(block.tasks.start).is_none());
-        warnings
-            .extend(unhinted.then(|| "no task has a `near` hint, so no path was checked".into()));
+        if unhinted {
+            warnings.push("no task has a `near` hint, so no path was checked".into());
+        }
         route = Some((Forecast { contacts: trace.contacts }, home));
     }
     let outlook = Outlook::of(&plan, &fleet, route.as_ref().map(|(f, home)| (f, *home, args.at)));

@@ -47,7 +47,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let scenario = Scenario::read(&args.scenario).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &scenario.warnings {
+        note!("warning: {warning}");
+    }
     let config = configure(&args, &scenario).or_bad_input()?;
     let replay = Replay::start(config, args.epoch, scenario.duration)?;
     unless_interrupted(replay.over())?;

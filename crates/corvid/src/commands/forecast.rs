@@ -38,7 +38,9 @@ pub fn run(args: Args) -> Outcome {
         let ids = serde_json::to_string(&BTreeMap::from_iter(args.ids))?;
         let query = PublishQuery { file: path.to_string_lossy().into(), ids: Some(ids) };
         let published = client.publish(&query, planner::read_text(path)?).await?;
-        published.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
+        for warning in &published.warnings {
+            output.note(format!("warning: {warning}"));
+        }
         output.show(&published, |text| describe(text, &published.forecast))
     })
 }

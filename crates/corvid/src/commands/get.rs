@@ -211,7 +211,9 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
 /// Says so if it is for lack of room that data has not come. That is only a hint, so it cannot fail.
 async fn name_full_disk(client: &Client, output: Output) {
     let view = client.nodes(&ViewQuery { stale: true }).await;
-    view.iter().filter_map(|view| output::full_disk(&view.as_of)).for_each(|it| output.note(it));
+    for it in view.iter().filter_map(|view| output::full_disk(&view.as_of)) {
+        output.note(it);
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -295,7 +297,9 @@ async fn write_many(
                 writer.report.on_request += 1;
             } else if let Some(&is_empty) = done.get(&name).filter(|_| !is_doubted) {
                 writer.report.empty += u64::from(is_empty);
-                written.extend((!is_empty).then_some(name));
+                if !is_empty {
+                    written.push(name);
+                }
             } else {
                 wanted.push(name);
             }
@@ -320,7 +324,9 @@ async fn write_many(
         writer.layout.path(name, false).1 && folder.join(writer.layout.plain(name)).exists()
     };
     let mut first = Vec::new();
-    pages.iter_mut().for_each(|names| first.extend(names.extract_if(.., is_in_the_way)));
+    for names in &mut pages {
+        first.extend(names.extract_if(.., is_in_the_way));
+    }
     first.sort();
     let mut elsewhere = Vec::new();
     for names in first.into_iter().map(|name| vec![name]).chain(pages) {
@@ -356,7 +362,9 @@ async fn write_many(
 }
 
 fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
-    report.failures.iter().for_each(|failure| output.note(format!("error: {failure}")));
+    for failure in &report.failures {
+        output.note(format!("error: {failure}"));
+    }
     output.show(report, |text| {
         let accepted = words::count(report.accepted, noun);
         text.line(format!("{accepted} in {}", folder.display()));

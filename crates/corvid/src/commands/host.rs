@@ -106,7 +106,9 @@ fn play(
 
 fn read_scenario(path: &Path, fleet: &Fleet) -> anyhow::Result<Scenario> {
     let scenario = Scenario::read(path)?;
-    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &scenario.warnings {
+        note!("warning: {warning}");
+    }
     let names = |fleet: &Fleet| fleet.nodes.iter().map(|n| n.name.clone()).collect::<Vec<_>>();
     let same = names(&scenario.fleet) == names(fleet);
     ensure!(same, "{} has other nodes than the fleet, or another order of them", path.display());

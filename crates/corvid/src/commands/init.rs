@@ -83,7 +83,9 @@ pub fn run(args: Args) -> Outcome {
         writeln!(Stdout, "{}", serde_json::to_string_pretty(&summary)?)?;
         return Ok(Exit::Done);
     }
-    summary.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &summary.warnings {
+        note!("warning: {warning}");
+    }
     let folder = node_dir(&args.dir, "NAME");
     writeln!(
         Stdout,

@@ -56,7 +56,9 @@ pub fn run(args: Args) -> Outcome {
                 let excused = if failure.excused { ", not held against the task" } else { "" };
                 text.line(format!("== run {} on {}{excused}", failure.run, failure.node));
                 let log = log.as_deref().unwrap_or("(its log has not reached this node yet)");
-                log.lines().for_each(|line| text.line(line.replace('\t', "    ")));
+                for line in log.lines() {
+                    text.line(line.replace('\t', "    "));
+                }
             }
         })?;
         Ok(if complete { Exit::Done } else { Exit::NotYet })

@@ -76,7 +76,9 @@ pub fn run(args: Args) -> Outcome {
                 text.row([name, &show_size(*size), &hash[..12], state]);
             }
         })?;
-        report.refused.iter().for_each(|problem| output.note(format!("refused: {problem}")));
+        for problem in &report.refused {
+            output.note(format!("refused: {problem}"));
+        }
         if report.state == State::Local {
             output.note("Stored on this node. It is saved once a second node has it.");
         }

@@ -63,7 +63,9 @@ async fn preview(client: &Client, output: Output, release: &Release) -> Outcome 
         let (datasets, size) =
             (words::count(preview.datasets, "dataset"), show_size(preview.bytes));
         text.line(format!("it would release {datasets} of {size} on this node"));
-        preview.examples.iter().for_each(|name| text.line(format!("  {name}")));
+        for name in &preview.examples {
+            text.line(format!("  {name}"));
+        }
         if let more @ 1.. = preview.datasets - preview.examples.len() as u64 {
             text.line(format!("  and {more} more"));
         }

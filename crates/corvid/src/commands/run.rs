@@ -59,7 +59,9 @@ pub fn run(args: Args) -> Outcome {
     let scenario = read_scenario(&args).or_bad_input()?;
     let reports = args.reports.check(&args.dir).or_bad_input()?;
     let _workspace = Workspace::claim(&args.dir, &reports).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &scenario.warnings {
+        note!("warning: {warning}");
+    }
     let (nodes, real_s) =
         (scenario.fleet.nodes.len(), scenario.duration as f64 / 1e3 / scenario.time_scale);
     note!("Playing {} on {nodes} processes, for {real_s:.0} s", args.scenario.display());

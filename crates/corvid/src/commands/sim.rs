@@ -53,7 +53,9 @@ pub fn run(args: Args) -> Outcome {
     crate::allocator::prefer_speed();
     let mut scenario = Scenario::read(&args.scenario).or_bad_input()?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
-    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    for warning in &scenario.warnings {
+        note!("warning: {warning}");
+    }
     let duration = scenario.duration;
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build_global()?;
     let parallel = args.jobs != Some(1);

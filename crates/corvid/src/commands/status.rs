@@ -89,11 +89,15 @@ pub fn run(args: Args) -> Outcome {
                     }
                     let own = report.outlook.iter().filter(|it| it.total.tasks > 0);
                     let lines = own.flat_map(|it| outlook::lines(it, &[]));
-                    lines.for_each(|(label, line)| text.field(&label, line));
+                    for (label, line) in lines {
+                        text.field(&label, line);
+                    }
                     for (name, total) in &prospects {
                         text.field("revision", format!("{name}: {total}"));
                     }
-                    report.measured.iter().for_each(|it| describe_measured(text, it));
+                    for it in &report.measured {
+                        describe_measured(text, it);
+                    }
                 },
             )
         }

@@ -57,7 +57,9 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn show_revised(output: Output, revised: &Revised) -> Outcome {
-    revised.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
+    for warning in &revised.warnings {
+        output.note(format!("warning: {warning}"));
+    }
     output.show(revised, |text| match &revised.revision {
         Some(Submitted { name, plan, .. }) => {
             text.line(format!("submitted {name} as plan {plan}, with {}", revised.text))
@@ -71,7 +73,9 @@ pub fn show(output: Output, submitted: &Submitted) -> Outcome {
 }
 
 fn show_with(output: Output, receipt @ Receipt { submitted, outlook }: &Receipt) -> Outcome {
-    submitted.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
+    for warning in &submitted.warnings {
+        output.note(format!("warning: {warning}"));
+    }
     let exit = output.show(receipt, |text| {
         let what = if submitted.known_before { "already submitted:" } else { "submitted" };
         let tasks = words::count(submitted.tasks, "task");

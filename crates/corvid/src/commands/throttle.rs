@@ -38,7 +38,9 @@ pub fn run(args: Args) -> Outcome {
             0 => "no throttle".to_owned(),
             _ => format!("at most {tasks} at a time for {span}"),
         };
-        line.extend((after_s > 0.0).then(|| format!(", beginning in {}", words::span(after_s))));
+        if after_s > 0.0 {
+            line += &format!(", beginning in {}", words::span(after_s));
+        }
         line.extend(throttle.node.iter().map(|node| format!(", on {node} once it hears of it")));
         output.show(&throttle, |text| text.line(&line))
     })

@@ -115,7 +115,9 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
         match runner.run(&job, &fleet.kinds[&block.kind], readers, std::future::pending()).await {
             corvid_runner::Outcome::Finished(made) => made,
             corvid_runner::Outcome::Failed(log) => {
-                log.lines().for_each(|line| output.note(printable(line)));
+                for line in log.lines() {
+                    output.note(printable(line));
+                }
                 bail!("{} failed", args.task)
             }
             corvid_runner::Outcome::Aborted(error) => return Err(error.into()),

@@ -58,7 +58,9 @@ impl DryRun {
             text.field("would change", format!("{tasks} of {}; nothing was changed", preview.name));
             text.field("as it is", preview.before.total);
             let lines = outlook::lines(&preview.outlook, &preview.others);
-            lines.into_iter().for_each(|(label, line)| text.field(&label, line));
+            for (label, line) in lines {
+                text.field(&label, line);
+            }
         })
     }
 }

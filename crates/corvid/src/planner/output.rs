@@ -140,7 +140,9 @@ impl Output {
         if first {
             table.row(heading);
         }
-        rows.iter().for_each(|row| text(&mut table, row));
+        for row in rows {
+            text(&mut table, row);
+        }
         table.print()
     }
 

@@ -284,7 +284,9 @@ mod tests {
 
     impl<F: FnOnce()> Write for Meddler<F> {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.0.take().into_iter().for_each(|change| change());
+            if let Some(change) = self.0.take() {
+                change();
+            }
             Ok(bytes.len())
         }
 

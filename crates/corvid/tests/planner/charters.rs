@@ -31,9 +31,12 @@ impl Deployed {
         let fleet = Self(Basin::of(rovers));
         fleet.0.fleet.kill_all();
         fleet.init("desk", founders, "");
-        (1..=founders).for_each(|number| fleet.land("desk", &format!("r{number}")));
-        (1..=founders)
-            .for_each(|number| _ = fleet.until(&format!("r{number}"), "status", |_| true));
+        for number in 1..=founders {
+            fleet.land("desk", &format!("r{number}"));
+        }
+        for number in 1..=founders {
+            fleet.until(&format!("r{number}"), "status", |_| true);
+        }
         fleet
     }
 
@@ -85,7 +88,11 @@ impl Deployed {
     }
 
     fn split(&self, one: &[&str], other: &[&str]) {
-        one.iter().for_each(|a| other.iter().for_each(|b| self.0.fleet.cut(a, b)));
+        for a in one {
+            for b in other {
+                self.0.fleet.cut(a, b);
+            }
+        }
     }
 
     /// Runs a task of this kind on the text, and gives its output and the node that made it.
@@ -101,7 +108,9 @@ impl Deployed {
 
     fn restart_without_sandbox(&self, from: &str, name: &str) {
         self.0.fleet.kill_all();
-        ["fleet.toml", "bin"].iter().for_each(|file| self.copy(&format!("{from}/{file}"), name));
+        for file in &["fleet.toml", "bin"] {
+            self.copy(&format!("{from}/{file}"), name);
+        }
         let node = self.0.fleet.node(name);
         let settings = Settings {
             fleet: "fleet.toml".into(),
@@ -129,7 +138,9 @@ fn a_new_rover_brings_itself_and_a_new_kind_to_a_cut_off_team_and_from_there_to_
     fleet.land("desk", "r5");
 
     // One start by the harness, one by the test, one for the file and one for the program.
-    ["r3", "r4"].iter().for_each(|node| fleet.until_settled(node, 4));
+    for node in &["r3", "r4"] {
+        fleet.until_settled(node, 4);
+    }
     assert_eq!(fleet.run_task("r5", "near", "shout", "r3").0, "QUIET\n");
     assert!(!fleet.0.run("r1", "nodes").exits(0).mentions("r5"));
 
@@ -163,7 +174,9 @@ fn files_signed_in_two_partitions_end_as_one_and_an_edited_one_stays_at_home() {
         fleet.until_it_has(peer, desk);
     }
     fleet.0.fleet.heal("r2", "r3");
-    ["r1", "r2", "r3", "r4"].iter().for_each(|node| fleet.until_it_has(node, "other"));
+    for node in &["r1", "r2", "r3", "r4"] {
+        fleet.until_it_has(node, "other");
+    }
 
     // By hand, as without a signature: it holds on that node until the next file is signed.
     fleet.0.write("fleet.toml", fleet.0.read("fleet.toml").replace("rev", "tac"));
@@ -209,7 +222,9 @@ fn a_node_with_no_program_or_an_old_one_leaves_the_kind_to_others() {
     let amend = |version| {
         fleet.init("desk", 3, &kind(version));
         fleet.copy("desk/fleet.toml", "r1");
-        ["r1", "r2", "r3"].iter().for_each(|node| fleet.until_it_has(node, "desk"));
+        for node in &["r1", "r2", "r3"] {
+            fleet.until_it_has(node, "desk");
+        }
     };
     install("r2", "one");
     amend("'1'");
@@ -286,7 +301,9 @@ fn shouting() -> Deployed {
     sign_shout(&fleet, 1);
     fleet.copy("desk/bin", "r1");
     fleet.copy("desk/fleet.toml", "r1");
-    ["r1", "r2"].iter().for_each(|node| fleet.until_it_has(node, "desk"));
+    for node in &["r1", "r2"] {
+        fleet.until_it_has(node, "desk");
+    }
     fleet.until("r2", "nodes --stale", |_| fleet.file_of("r2", "bin/shout").contains("echo 1"));
     fleet.until_settled("r2", 4);
     fleet
@@ -329,7 +346,9 @@ fn a_first_start_does_not_trust_half_a_program() {
     let dir = fleet.0.fleet.node("r1").dir();
     for kind in [SHOUT.replace("version = '1'", ""), SHOUT.into()] {
         fleet.init("desk", 2, &kind);
-        ["desk/fleet.toml", "desk/bin"].iter().for_each(|file| fleet.copy(file, "r1"));
+        for file in &["desk/fleet.toml", "desk/bin"] {
+            fleet.copy(file, "r1");
+        }
         _ = fs::remove_file(dir.join("fleet.toml.held"));
         assert!(!shout_at_a_start(&fleet, "r1").0);
         fs::write(dir.join("bin/shout"), "#!/bin/sh\n").unwrap();
@@ -497,8 +516,12 @@ fn a_running_fleet_gains_a_team_and_no_file_becomes_two_plans() {
     let kind = "[kind.cat]\ncommand = ['cat', '{inputs}']\n";
     fleet.init("desk", 4, &format!("{rest}{kind}"));
     let all = ["r1", "r2", "r3", "r4", "r5", "r6", "r7"];
-    all[4..].iter().for_each(|name| fleet.land("desk", name));
-    all.iter().for_each(|name| fleet.until_it_has(name, "desk"));
+    for name in &all[4..] {
+        fleet.land("desk", name);
+    }
+    for name in &all {
+        fleet.until_it_has(name, "desk");
+    }
     let submit = |home, name: &str| {
         let keys = "each = { r = '6..7' }\ninputs = ['raw/1']\nnear = 'r{r}'";
         fleet.0.submit(home, name, &[(&format!("{name}/{{r}}"), "cat", keys)])
@@ -512,7 +535,9 @@ fn a_running_fleet_gains_a_team_and_no_file_becomes_two_plans() {
     submit("r1", "old").exits(0);
     fleet.init("desk", 4, &format!("{rest}team = 'far'\n{kind}"));
     fleet.copy("desk/fleet.toml", "r6");
-    all[1..].iter().for_each(|name| fleet.until_it_has(name, "desk"));
+    for name in &all[1..] {
+        fleet.until_it_has(name, "desk");
+    }
     submit("r6", "old").exits(2).says("taking up its basins and teams");
 
     fleet.0.fleet.rejoin("r1");

@@ -239,7 +239,9 @@ fn damaged_bytes_are_never_written_out() {
 fn bytes_that_were_put_on_two_nodes_show_as_two_packs() {
     let basin = Basin::of(2);
     basin.isolate("r1");
-    ["r1", "r2"].iter().for_each(|node| basin.put(node, "map", "same"));
+    for node in &["r1", "r2"] {
+        basin.put(node, "map", "same");
+    }
     basin.fleet.rejoin("r1");
     basin.until("r1", "ls", |ran| ran.mentions("saved, in 2 packs")).says("1 row");
     let rows = basin.run("r1", "where map").exits(0).out;

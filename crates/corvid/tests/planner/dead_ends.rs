@@ -37,7 +37,9 @@ fn a_plan_whose_witnesses_are_retired_says_so_and_can_be_redone() {
     let basin = Basin::of(7);
     basin.until("r1", "nodes --json", |ran| ran.code == 0 && ran.json()["as_of"]["links"] == 6);
     let gone = ["r5", "r6", "r7"];
-    gone.iter().for_each(|node| basin.fleet.node(node).kill());
+    for node in &gone {
+        basin.fleet.node(node).kill();
+    }
     let task = |name, kind| {
         format!(
             "[[tasks]]\nname = '{name}'\nkind = '{kind}'\ninputs = ['raw/1']\nruntime = '1s'\n\

@@ -50,7 +50,9 @@ fn it_does_so_too_if_no_node_in_reach_has_heard_of_them() {
 fn an_accepted_result_that_was_gathered_from_a_short_list_is_read_by_hash_only() {
     let basin = Basin::of(5);
     let others = ["r1", "r2", "r3", "r4"];
-    others.iter().for_each(|node| basin.fleet.cut(node, "r5"));
+    for node in &others {
+        basin.fleet.cut(node, "r5");
+    }
     basin.until("r5", "nodes --json", |ran| ran.json()["as_of"]["links"] == 0);
     basin.put("r5", "raw/2", "two\n");
     basin.put("r1", "raw/1", "one\n");
@@ -60,7 +62,9 @@ fn an_accepted_result_that_was_gathered_from_a_short_list_is_read_by_hash_only()
     basin.run("r1", "wait sol --timeout 60s").exits(0);
     assert!(!basin.run("r1", "get map").exits(0).mentions("flagged"));
 
-    others.iter().for_each(|node| basin.fleet.heal(node, "r5"));
+    for node in &others {
+        basin.fleet.heal(node, "r5");
+    }
     basin.until("r1", "flags", |ran| ran.mentions("map"));
     for words in ["get map", "get --plan sol -o out"] {
         basin.run("r1", words).exits(1).says("gathered without an input");
@@ -82,9 +86,9 @@ fn a_seal_finishes_a_plan_for_more_frames_than_were_taken() {
         ("map", "sort", "inputs = ['mesh/{0..9}']\ngather = true"),
     ];
     basin.submit("r1", "sol", &blocks).exits(0);
-    [1, 2, 5]
-        .iter()
-        .for_each(|i| basin.put("r2", &format!("raw/sol/{i}"), &format!("frame {i}\n")));
+    for i in &[1, 2, 5] {
+        basin.put("r2", &format!("raw/sol/{i}"), &format!("frame {i}\n"));
+    }
     basin.run("r1", "wait sol --timeout 0.1s").exits(3);
     basin.run("r3", "seal raw/sol/").exits(2).says("ask the one that took it");
     basin.run("r2", "seal raw/sol").exits(2).says("must end in");

@@ -39,7 +39,9 @@ fn tasks_behind_a_failed_one_are_not_expected() {
 #[test]
 fn nor_are_those_behind_one_whose_failure_awaits_votes() {
     let basin = Basin::of(3);
-    ["r2", "r3"].into_iter().for_each(|node| basin.fleet.node(node).kill());
+    for node in ["r2", "r3"] {
+        basin.fleet.node(node).kill();
+    }
     let after = "each = { i = '1..5' }\ninputs = ['lens']\nnodes = ['r1']";
     let blocks = [("lens", "broken", "nodes = ['r1']"), ("map/{i}", "copy", after)];
     basin.submit("r1", "sol", &blocks).exits(0);

@@ -8,7 +8,9 @@ const CHAIN: [(&str, &str, &str); 2] = [
 ];
 
 fn put_frames(basin: &Basin, node: &str) {
-    (0..3).for_each(|i| basin.put(node, &format!("raw/{i}"), &format!("frame {i}")));
+    for i in 0..3 {
+        basin.put(node, &format!("raw/{i}"), &format!("frame {i}"));
+    }
 }
 
 #[test]
@@ -66,7 +68,9 @@ fn a_rolled_back_node_does_not_serve_a_result_whose_withdrawal_it_forgot() {
 #[test]
 fn a_cut_off_pair_reads_provisional_results() {
     let basin = Basin::of(5);
-    ["r3", "r4", "r5"].into_iter().for_each(|node| basin.isolate(node));
+    for node in ["r3", "r4", "r5"] {
+        basin.isolate(node);
+    }
     put_frames(&basin, "r1");
     // The fleet's first four may have opened a term before the cut. These four cannot have.
     basin.write(

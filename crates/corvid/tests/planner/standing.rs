@@ -13,7 +13,9 @@ fn plan(repeat: &str, name: &str, deadline: &str) -> String {
 fn a_plan_repeats_and_its_repeats_are_amended_cancelled_and_moved() {
     let basin = Basin::of(4);
     basin.write("survey.toml", plan("every = '1m', first = 1, last = 60", "copy/{sol}", "1h"));
-    (1..=2).for_each(|sol| basin.put("r2", &format!("raw/{sol}"), &format!("frame {sol}")));
+    for sol in 1..=2 {
+        basin.put("r2", &format!("raw/{sol}"), &format!("frame {sol}"));
+    }
     basin.run("r1", "submit survey.toml").exits(0).says("submitted survey-1");
     basin.run("r1", "submit survey.toml").exits(0).says("already submitted");
     basin.run("r1", "status survey").exits(2).says("is of a standing plan");

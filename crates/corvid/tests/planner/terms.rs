@@ -41,7 +41,9 @@ fn a_cut_off_team_accepts_its_own_plan_and_the_lander_takes_the_file_for_that_pl
         + &node("r{4..6}", "rover", "team = 'far'");
     let basin = Basin::with(&nodes);
     for rover in ["r4", "r5", "r6"] {
-        ["base", "r1", "r2", "r3"].into_iter().for_each(|other| basin.fleet.cut(rover, other));
+        for other in ["base", "r1", "r2", "r3"] {
+            basin.fleet.cut(rover, other);
+        }
     }
     basin.until("r5", "nodes --json --stale", |ran| ran.json()["as_of"]["links"] == 2);
     basin.put("r6", "raw/1", "frame");

@@ -11,7 +11,9 @@ const ACROSS: [(&str, &str); 4] = [("r1", "r3"), ("r1", "r4"), ("r2", "r3"), ("r
 #[test]
 fn a_name_that_two_plans_accepted_is_flagged_and_read_by_hash_only() {
     let basin = Basin::of(4);
-    ACROSS.iter().for_each(|(a, b)| basin.fleet.cut(a, b));
+    for (a, b) in &ACROSS {
+        basin.fleet.cut(a, b);
+    }
     for node in ["r1", "r2", "r3", "r4"] {
         basin.until(node, "nodes --json", |ran| ran.json()["as_of"]["links"] == 1);
     }
@@ -25,7 +27,9 @@ fn a_name_that_two_plans_accepted_is_flagged_and_read_by_hash_only() {
         basin.run(home, &format!("wait {home} --timeout 60s")).exits(0);
         results.insert(basin.run(home, "get dice").exits(0).out);
     }
-    ACROSS.iter().for_each(|(a, b)| basin.fleet.heal(a, b));
+    for (a, b) in &ACROSS {
+        basin.fleet.heal(a, b);
+    }
 
     for home in ["r1", "r3"] {
         basin.until(home, "get dice", |ran| ran.code == 1).says("flagged");

@@ -46,7 +46,9 @@ fn status_tells_of_a_cancel_that_an_unheard_retry_overrode() {
 fn a_cancel_counts_only_what_it_changes_and_a_retry_undoes_all_of_it() {
     let basin = Basin::of(4);
     basin.isolate("r1");
-    (1..=4).for_each(|i| basin.put("r1", &format!("raw/{i}"), "frame"));
+    for i in 1..=4 {
+        basin.put("r1", &format!("raw/{i}"), "frame");
+    }
     let block = ("t/{i}", "sort", "each = { i = '1..10' }\ninputs = ['raw/{i}']\nnear = 'r1'");
     basin.submit("r1", "sol", &[block]).exits(0);
     basin.until("r1", "status sol --json", |ran| ran.json()["answer"]["counts"]["local"] == 4);

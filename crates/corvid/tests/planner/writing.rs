@@ -68,10 +68,14 @@ fn a_dataset_makes_way_when_its_name_becomes_a_folder_of_others() {
     let basin = Basin::of(2);
     basin.write("tree/a", "grain");
     basin.run("r1", "put s/mesh tree").exits(0);
-    ["s/site", "s/mine"].iter().for_each(|name| basin.put("r1", name, "summary"));
+    for name in &["s/site", "s/mine"] {
+        basin.put("r1", name, "summary");
+    }
     basin.run("r1", "get --prefix s/ -o out").exits(0);
     basin.write("out/s/mine", "edited");
-    ["s/site/0", "s/mesh/0", "s/mine/0"].iter().for_each(|name| basin.put("r1", name, "part"));
+    for name in &["s/site/0", "s/mesh/0", "s/mine/0"] {
+        basin.put("r1", name, "part");
+    }
     basin.run("r1", "get --prefix s/ -o out").exits(1).says("s/mine/0");
     assert_eq!(basin.listed("out/s/mesh"), ["0"]);
     let files = ["site/0", "site.result", "mesh.result/a", "mine"];

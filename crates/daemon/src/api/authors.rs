@@ -61,7 +61,9 @@ impl Api {
             for command in commands {
                 reply = node.command(now, command)?;
             }
-            deeds.into_iter().for_each(|deed| node.note_deed(plan, deed));
+            for deed in deeds {
+                node.note_deed(plan, deed);
+            }
             Ok::<_, Refusal>(reply)
         });
         Ok(given.await??)

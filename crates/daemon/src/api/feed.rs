@@ -76,7 +76,9 @@ impl Feed {
                 Ok(notices) => {
                     _ = self.recent.send_if_modified(|recent| {
                         let end = recent.end();
-                        notices.iter().filter_map(entry).for_each(|entry| recent.push(entry));
+                        for entry in notices.iter().filter_map(entry) {
+                            recent.push(entry);
+                        }
                         recent.end() > end
                     })
                 }

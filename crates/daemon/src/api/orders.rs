@@ -121,7 +121,9 @@ async fn give(
     let _turn = api.ordering.lock().await;
     let mut deeds = author.of_orders(&all, &tasks);
     deeds.retain(|_| ordered.tasks + ordered.marked > 0);
-    deeds.iter_mut().for_each(|deed| deed.unchanged = deed.count.saturating_sub(ordered.tasks));
+    for deed in &mut deeds {
+        deed.unchanged = deed.count.saturating_sub(ordered.tasks);
+    }
     if let Some(second) = second {
         // A start can finish only one order that was begun, so these two share one commit.
         let both =

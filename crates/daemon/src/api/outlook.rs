@@ -71,7 +71,9 @@ pub async fn preview_orders(
             _ => open.map(|(_, count)| count).sum(),
         };
         let before = with_stuck(state.clone());
-        orders.iter().for_each(|order| state.suppose(&tasks, order));
+        for order in &orders {
+            state.suppose(&tasks, order);
+        }
         Result::Ok((count, [before, with_stuck(state)], plan))
     });
     let (tasks, states, plan) = supposed.await?.answer?;

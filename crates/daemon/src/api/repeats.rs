@@ -78,7 +78,9 @@ impl Api {
         }
         let count = tasks.iter().map(|tasks| tasks.len() as u32).sum();
         let mut deeds = author.of_orders(&orders, &tasks);
-        deeds.iter_mut().for_each(|deed| deed.repeats = Some([*numbers.start(), *numbers.end()]));
+        for deed in &mut deeds {
+            deed.repeats = Some([*numbers.start(), *numbers.end()]);
+        }
         let command = Command::OrderRepeats { plan, numbers, tasks, orders };
         let spell = |numbers: RangeInclusive<u32>| match numbers.into_inner() {
             (first, last) if first == last => format!("{standing}-{first}"),

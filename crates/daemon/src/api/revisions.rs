@@ -201,7 +201,9 @@ fn select_latest(
             let mut wanted = BTreeSet::new();
             for name in names {
                 let outputs = first.outputs_of(name);
-                wanted.extend(outputs.is_empty().then(|| name.clone()));
+                if outputs.is_empty() {
+                    wanted.insert(name.clone());
+                }
                 wanted.extend(outputs.into_iter().map(|task| first.name(task)));
             }
             latest.retain(|it| wanted.remove(&it.plain) | wanted.remove(&it.name));

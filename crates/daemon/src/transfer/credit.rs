@@ -89,7 +89,9 @@ mod tests {
             while credit.has_room() {
                 let bytes = credit.chunk_bytes() as u64;
                 free_at = free_at.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
-                confirmations.extend(credit.spend(bytes, now).then_some(free_at + round_trip));
+                if credit.spend(bytes, now) {
+                    confirmations.push_back(free_at + round_trip);
+                }
                 sent += bytes;
             }
             now = confirmations.pop_front().expect("a full window awaits a confirmation");

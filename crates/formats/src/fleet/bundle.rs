@@ -19,7 +19,9 @@ pub fn bundled_folders(source: &Source) -> Result<BTreeMap<String, Vec<PathBuf>>
     for (name, table) in source.toml::<Kinds>()?.kind {
         let folders =
             table.folders().map_err(|flaw| source.locate(flaw.within(&name).within("kind")))?;
-        all.extend((!folders.is_empty()).then_some((name, folders)));
+        if !folders.is_empty() {
+            all.insert(name, folders);
+        }
     }
     Ok(all)
 }

@@ -341,7 +341,9 @@ impl TaskBlock {
                          whole datasets, use `gather` or `editions`";
             return Err(Flaw::at("optional", cause));
         }
-        keys.extend(self.optional.then_some(BlockKey::Optional));
+        if self.optional {
+            keys.push(BlockKey::Optional);
+        }
         Ok(keys)
     }
 

@@ -117,7 +117,9 @@ impl Ion {
                 let spans = self.contacts.entry(pair(from, to)?).or_default();
                 let changed: Vec<_> = spans.extract_if(.., |s| s.start_s == start_s).collect();
                 if is_ruled_out(confidence)? {
-                    changed.iter().for_each(|span| links.skip(span.line, "zero confidence"));
+                    for span in &changed {
+                        links.skip(span.line, "zero confidence");
+                    }
                 } else if changed.is_empty() {
                     links.skip(line, "no such contact to change");
                 } else {

@@ -123,7 +123,9 @@ impl<'f> Links<'f> {
         let mut swept = Vec::new();
         for spans in self.spans.chunk_by(|a, b| a.pair() == b.pair()) {
             sweep(spans, self.end, &mut swept);
-            swept.drain(..).for_each(|contact| self.light_times.cut(contact, &mut contacts));
+            for contact in swept.drain(..) {
+                self.light_times.cut(contact, &mut contacts);
+            }
         }
         relays::fold(&mut contacts, self.labels.fleet);
         contacts.sort_unstable_by_key(|contact| (contact.start, contact.a, contact.b));

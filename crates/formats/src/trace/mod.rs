@@ -83,7 +83,9 @@ impl Trace {
     pub fn warnings(&self) -> Vec<String> {
         const SHOWN: usize = 20;
         let mut by_reason: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
-        self.skipped.iter().for_each(|row| by_reason.entry(row.reason).or_default().push(row.line));
+        for row in &self.skipped {
+            by_reason.entry(row.reason).or_default().push(row.line);
+        }
         let warning = |(reason, lines): (&str, Vec<usize>)| {
             let (file, count, first) =
                 (&self.file, lines.len(), lines.iter().take(SHOWN).join(", "));

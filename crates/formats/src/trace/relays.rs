@@ -49,7 +49,9 @@ pub(super) fn fold(contacts: &mut Vec<Contact>, fleet: &Fleet) {
             let mut start = relayed.start;
             let gaps = during(&direct, start, relayed.end).iter().map(|it| (it.start, it.end));
             for (end, next) in gaps.chain([(relayed.end, relayed.end)]) {
-                contacts.extend((start < end).then_some(Contact { start, end, ..relayed }));
+                if start < end {
+                    contacts.push(Contact { start, end, ..relayed });
+                }
                 start = next;
             }
         }
@@ -176,7 +178,9 @@ fn join(firsts: &[Contact], seconds: &[Contact], joined: &mut Vec<Contact>) {
     }
     for (next, rests) in kept {
         let share = bits(&seconds[next]) / rests.len() as f64;
-        rests.iter().for_each(|rest| store_and_forward(rest, &seconds[next], share, joined));
+        for rest in &rests {
+            store_and_forward(rest, &seconds[next], share, joined);
+        }
     }
 }
 

@@ -131,7 +131,9 @@ impl Deposition {
                 Note::Saw(Sighting { host_ns, node, mut evidence }) => {
                     match &mut evidence {
                         Evidence::Inspected(packs) | Evidence::DiskReplaced(packs) => {
-                            packs.iter_mut().for_each(|pack| reader.manifests.share(pack));
+                            for pack in packs.iter_mut() {
+                                reader.manifests.share(pack);
+                            }
                         }
                         Evidence::Drift { ppm } => *ppm += self.drift_ppm,
                         _ => {}
@@ -146,7 +148,9 @@ impl Deposition {
                 Note::DiskStall(stall) => self.disk_stalls.push(span(stall)),
                 Note::Died(node, host_ns) => marks.deaths.push((node, reader.ns(host_ns))),
                 Note::Left(node, mut packs) => {
-                    packs.iter_mut().for_each(|pack| reader.manifests.share(pack));
+                    for pack in &mut packs {
+                        reader.manifests.share(pack);
+                    }
                     self.left.push((node, packs));
                 }
                 Note::OpenRot(node, pack) => marks.open_rot.push((node, pack)),

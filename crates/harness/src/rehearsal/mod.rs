@@ -225,7 +225,9 @@ async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> 
 
 /// Kills the nodes, and notes what is on their disks.
 fn end(stage: &Stage) -> Result<()> {
-    stage.scenario.fleet.ids().for_each(|node| stage.announce(node, None));
+    for node in stage.scenario.fleet.ids() {
+        stage.announce(node, None);
+    }
     stage.fleet.kill_all();
     let end_ns = host_ns();
     gauges::read(stage);

@@ -50,7 +50,9 @@ pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
     let mut machines = machines?;
 
     let mut evidence = Vec::new();
-    machines.iter_mut().for_each(|machine| machine.testify(scenario, &mut evidence));
+    for machine in &mut machines {
+        machine.testify(scenario, &mut evidence);
+    }
     let mut late_windows = Vec::new();
     let starts = machines.iter_mut().flat_map(|machine| &mut machine.starts);
     let mut disagreements = Vec::from_iter(starts.flat_map(|it| it.disagreements.drain(..)));

@@ -14,7 +14,9 @@ pub fn clash(history: &History, verdict: &mut Verdict) {
         _ => None,
     });
     let rivals: BTreeSet<_> = rivals.collect();
-    rivals.iter().for_each(|name| holders_flag(history, verdict, name));
+    for name in &rivals {
+        holders_flag(history, verdict, name);
+    }
     all_flag(history, verdict);
     readers_are_refused(history, verdict);
 

@@ -152,14 +152,18 @@ impl<'a> History<'a> {
                 if self.released.get(&**name).is_none_or(|release| call.sent <= release.sent) {
                     self.looks.insert((name, node), call.sent);
                 }
-                found.iter().for_each(|item| self.glimpse(item, node, call));
+                for item in found {
+                    self.glimpse(item, node, call);
+                }
             }
             Exchange::Final(item) => self.sight(item, State::Accepted, call),
             Exchange::Read { outcome: Outcome::Done(read), .. } => {
                 self.sight(&read.claimed, read.state, call);
             }
             Exchange::Poll(poll) => {
-                poll.copies.0.iter().for_each(|(item, copy)| self.sight(item, copy.state, call));
+                for (item, copy) in &poll.copies.0 {
+                    self.sight(item, copy.state, call);
+                }
                 let place = (node, self.polls[node].len());
                 extend(&mut self.copies, &poll.copies, place);
                 extend(&mut self.packs, &poll.packs, place);

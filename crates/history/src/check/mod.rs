@@ -105,7 +105,9 @@ pub fn check(entries: &[Entry]) -> Result<Report, Error> {
         return Err(Error::Record("the run that wrote it did not finish".into()));
     }
     let mut faults = BTreeMap::new();
-    history.faults.iter().for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
+    for fault in &history.faults {
+        *faults.entry(fault.kind).or_default() += 1;
+    }
     let mut verdicts =
         Vec::from(PROMISES.map(|(promise, checker)| judge(&history, promise, checker)));
     let mut retired = judge(&epilogue, "retired", retirement::retired);

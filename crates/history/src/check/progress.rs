@@ -278,7 +278,9 @@ fn announcements_hold(history: &History, verdict: &mut Verdict) {
                     let crowded = gone
                         && crowded_by_a_put(history, node, arose[node].min(feed.sent), call.got);
                     verdict.case(!gone || crowded, || evidence(name, feed, call));
-                    awaited.extend(crowded.then_some((key, (feed, call))));
+                    if crowded {
+                        awaited.insert(key, (feed, call));
+                    }
                 }
             }
             _ => {}

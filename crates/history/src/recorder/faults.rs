@@ -129,9 +129,13 @@ impl<'a> Nemesis<'a> {
             |a: usize| self.session.header.nodes[a].peers.iter().filter(|b| !side.contains(b));
         let links = || side.iter().flat_map(|&a| others(a).map(move |&b| (name(a), name(b))));
         let from = self.session.now();
-        links().for_each(|(a, b)| self.fleet.cut(a, b));
+        for (a, b) in links() {
+            self.fleet.cut(a, b);
+        }
         self.session.sleep(lasting_s).await;
-        links().for_each(|(a, b)| self.fleet.heal(a, b));
+        for (a, b) in links() {
+            self.fleet.heal(a, b);
+        }
         self.write(FaultKind::Cut, side, from, self.session.now());
     }
 

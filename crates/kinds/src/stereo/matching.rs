@@ -89,7 +89,9 @@ fn add_paths(costs: &[u8], sums: &mut [u16], shape: Shape, (dx, dy): (isize, isi
             let cell = (y * width + x) * disparities;
             extend_paths(before, &costs[cell..][..disparities], &mut paths);
             row[x * disparities..][..disparities].copy_from_slice(&paths);
-            sums[cell..].iter_mut().zip(&paths).for_each(|(sum, path)| *sum += path);
+            for (sum, path) in sums[cell..].iter_mut().zip(&paths) {
+                *sum += path;
+            }
         }
         std::mem::swap(&mut last_row, &mut row);
     }
@@ -152,7 +154,9 @@ fn drop_small_patches(values: &mut [Option<f32>], width: usize) {
             }
         }
         if patch.len() < LEAST_PATCH {
-            patch.into_iter().for_each(|pixel| values[pixel] = None);
+            for pixel in patch {
+                values[pixel] = None;
+            }
         }
     }
 }

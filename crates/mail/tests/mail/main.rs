@@ -59,6 +59,10 @@ fn mangle(bytes: &mut Vec<u8>, rng: &mut SmallRng) {
         1 => bytes.truncate(at),
         2 => bytes.insert(at, rng.random()),
         3 => _ = bytes.remove(at),
-        _ => bytes[at..].iter_mut().take(9).for_each(|byte| *byte = 0xff),
+        _ => {
+            for byte in bytes[at..].iter_mut().take(9) {
+                *byte = 0xff;
+            }
+        }
     }
 }

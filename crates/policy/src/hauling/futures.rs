@@ -117,9 +117,9 @@ impl Futures {
         for (index, node) in nodes.iter().enumerate().filter(|(_, node)| !node.ignored) {
             for &(other, minutes) in node.neighbours {
                 let wait = seconds(Millis::from(minutes) * MINUTE);
-                met_by.get_mut(other.index()).into_iter().for_each(|edges| {
+                if let Some(edges) = met_by.get_mut(other.index()) {
                     edges.push((NodeId(index as u16), wait));
-                });
+                }
             }
         }
         let back = |node: &Whereabouts<'_>| {

@@ -96,7 +96,9 @@ impl Market {
                 }
             }
             if self.spare[shift] > CRUMB {
-                full.iter().for_each(|&(full, less)| self.prices[full] += (loss - less).max(0.0));
+                for &(full, less) in full.iter() {
+                    self.prices[full] += (loss - less).max(0.0);
+                }
                 return shift;
             }
             losses[shift] = f64::NAN;
@@ -189,7 +191,9 @@ mod tests {
                 .map(|_| (draw(80), capacities.iter().map(|_| value(draw(6))).collect()))
                 .collect();
             let mut market = Market::new(capacities.iter().copied());
-            bids.iter().for_each(|(work, values)| _ = market.bid(*work, values.iter().copied()));
+            for (work, values) in &bids {
+                market.bid(*work, values.iter().copied());
+            }
             market.clear(Rule::Best);
 
             let (mut won, mut bound) = (0.0, 0.0);

@@ -194,7 +194,9 @@ pub fn has_stopped(child: Pid) -> bool {
 
 /// Wakes children before their parents, so that no shell takes a job for stopped.
 pub fn resume() -> io::Result<()> {
-    descendants()?.iter().rev().for_each(|process| _ = kill_process(process.pid, Signal::CONT));
+    for process in descendants()?.iter().rev() {
+        _ = kill_process(process.pid, Signal::CONT);
+    }
     Ok(())
 }
 

@@ -187,7 +187,9 @@ fn walk(root: &Path) -> impl Iterator<Item = Option<fs::Metadata>> {
                 continue;
             };
             if let Ok(metadata) = entry.metadata() {
-                pending.extend(metadata.is_dir().then(|| entry.path()));
+                if metadata.is_dir() {
+                    pending.push(entry.path());
+                }
                 return Some(Some(metadata));
             }
         }

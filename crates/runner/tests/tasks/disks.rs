@@ -104,7 +104,9 @@ pub async fn a_file_system_that_is_out_of_inodes_cuts_nothing() {
 pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     let files = |count| (0..count).map(|name: u32| disk.join(name.to_string()));
     let made = files(2000).take_while(|path| fs::write(path, "").is_ok()).count();
-    files(100).for_each(|path| fs::remove_file(path).unwrap());
+    for path in files(100) {
+        fs::remove_file(path).unwrap();
+    }
     let tiles = "for k in {1..200}; do echo $k > tile.$k; done; cat tile.*";
     let lines = sure(rig.run(&bash(&format!("{tiles}; rm tile.*")), &[]).await);
     assert_eq!(String::from_utf8(lines).unwrap().lines().count(), 200);
@@ -240,7 +242,9 @@ pub async fn many_files_do_not_put_off_the_check_of_room() {
 pub async fn full_of_files(disk: &Path) {
     let (go, filler, tiles) = (disk.join("go"), disk.join("filler"), disk.join("tiles"));
     fs::create_dir(&tiles).unwrap();
-    (0..200_000).for_each(|name| drop(File::create(tiles.join(name.to_string())).unwrap()));
+    for name in 0..200_000 {
+        drop(File::create(tiles.join(name.to_string())).unwrap());
+    }
     let (rig, program) = (Rig::on_disk(disk), bash(&awaiting(&go)));
     let fill = async {
         let warden = warden_of_waiting_task(disk).await;

@@ -28,7 +28,9 @@ async fn assert_doubts(rig: &Rig, expected: Option<Doubt>) {
 fn on_machine(files: &[(&str, &str)]) -> Rig {
     Rig::with(|root, settings| {
         settings.machine = root.to_owned();
-        files.iter().for_each(|(name, text)| write(&root.join(name), text));
+        for (name, text) in files {
+            write(&root.join(name), text);
+        }
     })
 }
 
@@ -221,7 +223,9 @@ async fn run_across(rig: &Rig, first: &str, files: &[(&str, &str)]) -> Outcome {
     let program = bash(&format!("{first}; {}; echo done", awaiting(&go)));
     let kill = async {
         warden_of_waiting_task(rig.root.path()).await;
-        files.iter().for_each(|(name, text)| write(&rig.path(name), text));
+        for (name, text) in files {
+            write(&rig.path(name), text);
+        }
         fs::write(&go, "").unwrap();
     };
     let (outcome, ()) = tokio::join!(rig.run(&program, &[]), kill);

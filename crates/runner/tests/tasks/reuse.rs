@@ -50,7 +50,9 @@ pub async fn access_follows_a_change_to_a_folder_that_had_long_been_quiet() {
 pub async fn quiet(spare: &Path) {
     let names = ["tables/a", "tables/b"];
     let rig = Rig::with(|root, settings| settings.readable.extend(names.map(|it| root.join(it))));
-    names.iter().for_each(|name| write(rig.root.path(), name, "1"));
+    for name in &names {
+        write(rig.root.path(), name, "1");
+    }
     let age = || fs::metadata(rig.path("tables")).unwrap().modified().unwrap().elapsed();
     until("its time vouches for it", || age().is_ok_and(|age| age.as_secs() >= 4)).await;
     assert_eq!(read(&rig, "tables/{a,b}").await, "11");
@@ -83,7 +85,9 @@ pub async fn the_shared_folders_are_as_new_after_any_task() {
 
 pub async fn kinds_that_take_turns_keep_their_sandboxes() {
     let rig = Rig::new();
-    ["a", "b"].iter().for_each(|name| write(rig.root.path(), name, name));
+    for name in &["a", "b"] {
+        write(rig.root.path(), name, name);
+    }
     let script =
         format!("cat {}/{{a,b}} 2> /dev/null; stat -c ' %w' /dev/shm", rig.root.path().display());
     let mut seen = Vec::new();

@@ -117,7 +117,9 @@ impl Work {
             let earlier = dice.between(0, round as u64);
             let old = [format!("raw/{earlier}/1/1/{{i}}"), format!("first/{earlier}/1/1/{{i}}")];
             let mut inputs = vec![dice.pick(&[&old[0], &old[1]]).clone()];
-            inputs.extend(dice.chance(0.5).then(|| "raw/never".into()));
+            if dice.chance(0.5) {
+                inputs.push("raw/never".into());
+            }
             stages.push((format!("again/{round}/{{i}}"), "i = \"1..3\"", inputs));
         }
         let from_zero = format!("{by_group}, i = \"0..1\"");

@@ -226,7 +226,9 @@ impl World {
         match receipt {
             Receipt::Put { name, hash } => self.observe(id, Evidence::Produced { name, hash }),
             Receipt::Request(_, evidence) => {
-                evidence.into_iter().for_each(|evidence| self.observe(id, evidence));
+                for evidence in evidence {
+                    self.observe(id, evidence);
+                }
             }
         }
     }

@@ -42,7 +42,9 @@ impl World {
             FaultKind::ClockJump { by_ms } => host.wall_jump += by_ms,
             FaultKind::Rot { share } => {
                 let spoiled = host.disk.rot(share, &mut host.rng);
-                spoiled.into_iter().for_each(|pack| self.observe(id, Evidence::Rotted(pack)));
+                for pack in spoiled {
+                    self.observe(id, Evidence::Rotted(pack));
+                }
             }
             FaultKind::WrongResults { share, lasting } => {
                 host.wrong_results = (self.time.saturating_add(micros(lasting)), share);
@@ -75,7 +77,9 @@ impl World {
         disk.lose_power(&mut self.hosts[id].rng);
         self.observe(id, Evidence::DiskReplaced(disk.good_packs()));
         let rotten = disk.rotten_packs().into_iter().filter(|&pack| disk.has_whole(pack));
-        rotten.for_each(|pack| self.observe(id, Evidence::RottenAlready(pack)));
+        for pack in rotten {
+            self.observe(id, Evidence::RottenAlready(pack));
+        }
         disk.keep_sent_of(&self.hosts[id].disk);
         self.hosts[id].disk = disk;
     }
@@ -130,7 +134,9 @@ impl World {
     /// Until now, what peers sent to a frozen node has been piling up in its sockets.
     pub(super) fn give_up_on(&mut self, id: NodeId) {
         if self.hosts[id].process.as_ref().is_some_and(|process| process.backlog.is_some()) {
-            self.hosts[id].contacts.clone().into_iter().for_each(|link| self.disconnect(link, 0));
+            for link in self.hosts[id].contacts.clone() {
+                self.disconnect(link, 0);
+            }
         }
     }
 
@@ -149,7 +155,9 @@ impl World {
         match host.process.as_mut().map(|process| process.backlog.take()) {
             None => self.boot(id),
             Some(backlog) => {
-                backlog.into_iter().flatten().for_each(|late| self.stimulate(id, late))
+                for late in backlog.into_iter().flatten() {
+                    self.stimulate(id, late);
+                }
             }
         }
         for request in std::mem::take(&mut self.hosts[id].waiting) {

@@ -165,7 +165,9 @@ impl World {
             };
             let size =
                 if failed { LOG_BYTES } else { self.setting.scenario.bias.output_bytes(bytes) };
-            hashes.extend((!failed).then_some(hash));
+            if !failed {
+                hashes.push(hash);
+            }
             outputs.push(Yield { bytes: self.stage(id), blob: blob(hash, size), failed });
         }
         (ending(job, outputs, cuts.is_some()), hashes)

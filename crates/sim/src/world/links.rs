@@ -33,7 +33,9 @@ impl World {
     pub fn begin_contact(&mut self, contact: Contact) {
         let id = LinkId::between(contact.a, contact.b);
         if self.find_link(id).is_none() {
-            id.0.into_iter().for_each(|end| self.hosts[end].contacts.push(id));
+            for end in id.0 {
+                self.hosts[end].contacts.push(id);
+            }
         }
         let link = self.hosts[id.owner()].links.entry(id).or_default();
         let quality = Some(Quality::of(&contact, &self.setting.scenario.fleet));
@@ -52,7 +54,9 @@ impl World {
         (link.quality, link.carrier.quality) = (None, None);
         self.review(id);
         self.hosts[id.owner()].links.remove(&id);
-        id.0.into_iter().for_each(|end| self.hosts[end].contacts.retain(|&other| other != id));
+        for end in id.0 {
+            self.hosts[end].contacts.retain(|&other| other != id);
+        }
     }
 
     /// The links under a contact, each with its end, in order.

@@ -191,7 +191,9 @@ impl World {
         let head = agenda.next_due();
         agenda.add(due, happening);
         if head.is_none_or(|head| due < head) {
-            head.into_iter().for_each(|head| _ = self.heads.remove(&(head, id)));
+            if let Some(head) = head {
+                self.heads.remove(&(head, id));
+            }
             self.heads.insert((due, id));
         }
     }
@@ -216,7 +218,9 @@ impl World {
         while !was_halted && self.log.breach.is_none() && self.step(end) {}
         if was_halted || self.log.breach.is_some() {
             let ids: Vec<_> = self.hosts.iter().map(|host| host.id).collect();
-            ids.into_iter().for_each(|id| self.hosts[id].is_halted = true);
+            for id in ids {
+                self.hosts[id].is_halted = true;
+            }
         }
     }
 
@@ -270,7 +274,9 @@ impl World {
 
     /// Ends every session and job, so that they are counted.
     pub fn stop(&mut self) {
-        self.contacts().into_iter().for_each(|(link, _)| self.disconnect(link, 0));
+        for (link, _) in self.contacts() {
+            self.disconnect(link, 0);
+        }
         for id in self.setting.clone().scenario.fleet.ids() {
             if self.node(id).is_some() {
                 self.kill_jobs(id);

@@ -91,7 +91,9 @@ impl World {
     }
 
     pub(super) fn review_links_of(&mut self, id: NodeId) {
-        self.hosts[id].contacts.clone().into_iter().for_each(|link| self.review(link));
+        for link in self.hosts[id].contacts.clone() {
+            self.review(link);
+        }
     }
 
     pub(super) fn connected(&mut self, session: Session) {
@@ -212,7 +214,9 @@ impl World {
 
     fn tally_metadata(&mut self, link: LinkId, kind: &'static str, bytes: u64) {
         self.hosts[link.owner()].tally.count(kind, bytes);
-        link.0.into_iter().for_each(|end| self.hosts[end].tally.own.metadata_bytes += bytes);
+        for end in link.0 {
+            self.hosts[end].tally.own.metadata_bytes += bytes;
+        }
     }
 
     pub(super) fn count_metadata(&mut self, link: LinkId, kind: &'static str, bytes: u64) {

@@ -350,7 +350,9 @@ fn a_chain_of_nearly_full_rovers_makes_way_for_a_second_copy() -> Outcome {
         world.put_now(chain[0], &format!("raw/{item}"), 10 * MB)?;
         world.run_for(5 * MINUTE)?;
     }
-    chain[1..].windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in chain[1..].windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     world.run_for(HOUR)?;
     world.put_now(chain[0], "raw/large", 50 * MB)?;
     assert!(world.wait_for(24 * HOUR, |world| world.audit().was_saved("raw/large"))?);

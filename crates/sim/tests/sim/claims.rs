@@ -36,10 +36,9 @@ fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome
         let mut world = script.submit("lander-1", &task(&keys)).start();
         let [lost, home, other] = world.ids(["rover-3", "lander-1", "lander-2"]);
         for node in Vec::from_iter(world.scenario().fleet.ids()) {
-            [home, other]
-                .into_iter()
-                .filter(|&it| it != node)
-                .for_each(|it| world.connect(node, it, FAST));
+            for it in [home, other].into_iter().filter(|&it| it != node) {
+                world.connect(node, it, FAST);
+            }
         }
         world.stand_still(lost, HOUR)?;
         world.run_for(MINUTE)?;
@@ -108,7 +107,9 @@ fn a_second_run_goes_to_a_host_that_is_in_reach() -> Outcome {
         let all = connect_fleet(&mut world);
         let [first, absent, third] = world.ids(["rover-1", "rover-2", "rover-3"]);
         world.run_for(MINUTE)?;
-        all.iter().filter(|&&node| node != absent).for_each(|&node| world.cut(node, absent));
+        for &node in all.iter().filter(|&&node| node != absent) {
+            world.cut(node, absent);
+        }
         if !is_linked {
             world.cut(first, third);
         }
@@ -131,10 +132,9 @@ fn a_token_leaves_a_holder_that_cannot_run_it_and_meets_no_node_that_can() -> Ou
         let mut world = script.nodes("archive", 1, relay).submit("lander-1", &task(&keys)).start();
         let [maker, relays @ ..] = world.ids([maker, "lander-1", "lander-2"]);
         for node in Vec::from_iter(world.scenario().fleet.ids()) {
-            relays
-                .into_iter()
-                .filter(|&it| it != node)
-                .for_each(|it| world.connect(node, it, FAST));
+            for it in relays.into_iter().filter(|&it| it != node) {
+                world.connect(node, it, FAST);
+            }
         }
         world.run_for(MINUTE)?;
         world.put_now(maker, "raw/1", MB)?;
@@ -152,7 +152,9 @@ fn two_runs_are_compared_without_the_home() -> Outcome {
     let mut world = Script::new().rovers(8, "64 GB").submit("rover-8", plan).start();
     let all = connect_fleet(&mut world);
     world.run_for(5 * MINUTE)?;
-    all[..7].iter().for_each(|&node| world.cut(node, all[7]));
+    for &node in &all[..7] {
+        world.cut(node, all[7]);
+    }
     let tasks = || (1..=6).flat_map(|i| (1..=7).map(move |r| (r, i)));
     for (r, i) in tasks() {
         world.put_now(all[r - 1], &format!("raw/rover-{r}/{i}"), 100)?;
@@ -171,7 +173,9 @@ fn star(script: Script, maker: &str) -> Result<Simulation, Box<dyn std::error::E
         script.with("[[submit]]\nat = '2h'\nnode = 'lander-1'\nplan = 'p.toml'").start();
     let fleet = world.scenario().fleet.clone();
     for lander in fleet.ids().filter(|&it| fleet.role(it) == Role::Lander) {
-        fleet.ids().filter(|&it| it != lander).for_each(|it| world.connect(lander, it, FAST));
+        for it in fleet.ids().filter(|&it| it != lander) {
+            world.connect(lander, it, FAST);
+        }
     }
     let [maker] = world.ids([maker]);
     world.put_now(maker, "frame", MB)?;
@@ -221,11 +225,17 @@ fn a_second_run_is_claimed_though_the_keeper_in_reach_made_the_first() {
     let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &task(keys)).start();
     let all = connect_fleet(&mut world);
     world.run_for(MINUTE).unwrap();
-    all[2..].iter().for_each(|&far| all[..2].iter().for_each(|&near| world.cut(near, far)));
+    for &far in &all[2..] {
+        for &near in &all[..2] {
+            world.cut(near, far);
+        }
+    }
     world.put_now(all[0], "raw/rover-1/0", MB).unwrap();
     world.run_for(15 * MINUTE).unwrap();
     world.inject(all[1], FaultKind::Destroy);
-    all[2..].iter().for_each(|&node| world.connect(all[0], node, FAST));
+    for &node in &all[2..] {
+        world.connect(all[0], node, FAST);
+    }
     assert!(
         world.wait_for(8 * HOUR, is_final).unwrap(),
         "the second run waits for the lost holder"

@@ -26,7 +26,9 @@ fn small_host(tasks: u32, inputs: &str, output: &str) -> (Simulation, [NodeId; 2
 
 fn put_all(world: &mut Simulation, node: NodeId, folders: &[&str], count: u32, size: u64) {
     for folder in folders {
-        (1..=count).for_each(|i| world.put_now(node, &format!("{folder}/{i}"), size).unwrap());
+        for i in 1..=count {
+            world.put_now(node, &format!("{folder}/{i}"), size).unwrap();
+        }
     }
 }
 

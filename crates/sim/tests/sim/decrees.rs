@@ -227,7 +227,9 @@ fn a_seal_skips_what_can_never_run_and_lets_the_rest_gather() -> Outcome {
         world.run_until(59 * MINUTE)?;
         assert_eq!(stage(&world, first, "all"), Some(Stage::Waiting));
         world.run_until(61 * MINUTE)?;
-        nodes.into_iter().for_each(|id| world.inject(id, FaultKind::Crash { lasting: MINUTE }));
+        for id in nodes {
+            world.inject(id, FaultKind::Crash { lasting: MINUTE });
+        }
         world.connect_all(&nodes, FAST);
         world.run_until(8 * HOUR)?;
 

@@ -26,7 +26,9 @@ fn basin() -> Result<Simulation, Box<dyn std::error::Error>> {
     world.take_evidence();
     world.connect_all(&ALL, FAST);
     world.run_for(MINUTE)?;
-    ALL[1..].iter().for_each(|&other| world.cut(ALL[0], other));
+    for &other in &ALL[1..] {
+        world.cut(ALL[0], other);
+    }
     for (&rover, number) in ALL.iter().zip(1..=3) {
         world.put_now(rover, &format!("raw/rover-{number}/0"), 1000)?;
     }

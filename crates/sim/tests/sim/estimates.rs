@@ -17,7 +17,9 @@ fn backlog(count: u32, runtime: &str, deadline: &str, truth: &str) -> Simulation
     );
     let mut world = Script::new().with(truth).rovers(4, "64 GB").submit("rover-1", &plan).start();
     world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
-    (1..=count).for_each(|i| world.put_now(NodeId(0), &format!("raw/{i}"), 1_000).unwrap());
+    for i in 1..=count {
+        world.put_now(NodeId(0), &format!("raw/{i}"), 1_000).unwrap();
+    }
     world
 }
 

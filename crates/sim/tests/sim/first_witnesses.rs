@@ -60,7 +60,9 @@ fn witnesses_in(world: &Simulation, text: &str) -> Vec<NodeId> {
 /// The witnesses that the node offers in place of some that are retired, two of which it retires.
 pub fn advised(world: &mut Simulation, node: NodeId, named: [&str; 4]) -> Vec<NodeId> {
     let named = world.ids(named);
-    named[..2].iter().for_each(|&lost| _ = world.command(node, Command::Retire(lost)).unwrap());
+    for &lost in &named[..2] {
+        world.command(node, Command::Retire(lost)).unwrap();
+    }
     let mut def = world.scenario().submissions[0].plan.def().clone();
     def.witnesses = named.into();
     def.blocks[0].name.insert_str(0, "new/");
@@ -114,7 +116,9 @@ fn a_rover_whose_neighbours_have_just_died_still_has_its_plan_accepted() -> Outc
     for mates in [&[], &TEAM[1..]] {
         let mut world = fleet_with(mates, &[]);
         let [home, first, second, _] = world.ids(TEAM);
-        [first, second].into_iter().for_each(|node| world.inject(node, FaultKind::Destroy));
+        for node in [first, second] {
+            world.inject(node, FaultKind::Destroy);
+        }
         world.run_for(MINUTE)?;
         submit(&mut world, home, &[])?;
         assert!(accepts(&mut world));

@@ -173,7 +173,9 @@ fn a_jam_with_a_poor_way_out_is_not_sent_round_and_round() -> Outcome {
     let rover = "storage = \"1 GB\"\nslots = 1\nproduces = \"100 MB\"";
     let mut world = Script::new().nodes("rover", 3, rover).landers(2).start();
     let chain = world.ids(["rover-1", "rover-2", "rover-3", "lander-1", "lander-2"]);
-    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in chain.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     world.run_for(4 * HOUR)?;
     world.cut(chain[2], chain[3]);
     for i in 0..115 {

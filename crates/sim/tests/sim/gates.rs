@@ -27,7 +27,9 @@ fn cut_off(score_keys: &str, mesh_keys: &str) -> Result<Simulation, Box<dyn std:
     let mut world = Script::new().rovers(1, "64 GB").landers(3).submit("lander-1", &plan).start();
     world.connect_all(&ALL, FAST);
     world.run_for(MINUTE)?;
-    ALL[1..].iter().for_each(|&lander| world.cut(ROVER, lander));
+    for &lander in &ALL[1..] {
+        world.cut(ROVER, lander);
+    }
     world.put_now(ROVER, "raw/frame", 1000)?;
     Ok(world)
 }

@@ -47,7 +47,9 @@ fn drained_and_cut_off(blocks: &str) -> Setup<3> {
     world.put_now(rover, "raw/0", 200 * MB)?;
     world.run_until(HOUR / 2)?;
     assert_eq!(holders(&world, "raw/0"), 3);
-    [first, second].into_iter().for_each(|lander| world.cut(rover, lander));
+    for lander in [first, second] {
+        world.cut(rover, lander);
+    }
     Ok((world, nodes))
 }
 
@@ -149,7 +151,11 @@ fn team_with_cache() -> Setup<5> {
 #[test]
 fn a_team_that_is_cut_off_for_days_still_makes_room_for_raw_data() -> Outcome {
     let (mut world, nodes @ [rover, ..]) = team_with_cache()?;
-    nodes[..3].iter().for_each(|&it| nodes[3..].iter().for_each(|&lander| world.cut(it, lander)));
+    for &it in &nodes[..3] {
+        for &lander in &nodes[3..] {
+            world.cut(it, lander);
+        }
+    }
     world.run_for(54 * HOUR)?;
     (0..8).try_for_each(|k| world.put_now(rover, &format!("new/{k}"), 100 * MB))?;
     world.run_for(HOUR)?;
@@ -161,7 +167,9 @@ fn a_team_that_is_cut_off_for_days_still_makes_room_for_raw_data() -> Outcome {
 fn but_not_on_the_word_of_a_keeper_that_was_gone_before_the_cut() -> Outcome {
     let (mut world, nodes @ [rover, _, _, first, second]) = team_with_cache()?;
     world.inject(first, FaultKind::Destroy);
-    nodes[..3].iter().for_each(|&it| world.cut(it, second));
+    for &it in &nodes[..3] {
+        world.cut(it, second);
+    }
     world.connect(nodes[2], second, crate::SLOW / 100);
     world.run_for(54 * HOUR)?;
     world.cut(nodes[2], second);
@@ -251,7 +259,9 @@ fn stowed_cache_is_room_for_a_put() -> Outcome {
 fn chain<const N: usize>(names: [&str; N]) -> (Simulation, [NodeId; N]) {
     let mut world = Script::new().rovers(3, "1 GB").landers(2).start();
     let nodes = world.ids(names);
-    nodes.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in nodes.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     (world, nodes)
 }
 
@@ -261,7 +271,9 @@ fn data_drains_along_a_chain_of_rovers_that_restart_all_the_time() -> Outcome {
     world.put_now(rovers[0], "raw/0", MB)?;
     for _ in 0..12 {
         world.run_for(90 * MINUTE)?;
-        rovers.iter().for_each(|&it| world.inject(it, FaultKind::Crash { lasting: MINUTE }));
+        for &it in &rovers {
+            world.inject(it, FaultKind::Crash { lasting: MINUTE });
+        }
     }
     assert_eq!(inspect(&world, lander).datasets("raw/0").len(), 1);
     audited(world);

@@ -31,7 +31,9 @@ fn raise(world: &mut Simulation, node: NodeId, kept: Option<bool>) {
 #[test]
 fn tasks_of_a_kept_version_each_run_once_though_their_holder_lacks_it() -> Outcome {
     let mut world = half_way_through_a_run()?;
-    ALL.iter().for_each(|&node| raise(&mut world, node, Some(node != ALL[0])));
+    for &node in &ALL {
+        raise(&mut world, node, Some(node != ALL[0]));
+    }
     world.run_until(4 * HOUR)?;
     let on_rover = (1..=12).filter(|i| world.audit().runners(&format!("t/{i}")) == [ALL[0]]);
     assert_eq!(on_rover.count(), 1);
@@ -43,9 +45,13 @@ fn tasks_of_a_kept_version_each_run_once_though_their_holder_lacks_it() -> Outco
 #[test]
 fn tasks_of_a_dropped_version_fail_unless_their_holder_has_not_heard() -> Outcome {
     let mut world = half_way_through_a_run()?;
-    ALL[1..].iter().for_each(|&lander| world.cut(ALL[0], lander));
+    for &lander in &ALL[1..] {
+        world.cut(ALL[0], lander);
+    }
     world.run_for(MINUTE)?;
-    ALL[1..].iter().for_each(|&lander| raise(&mut world, lander, None));
+    for &lander in &ALL[1..] {
+        raise(&mut world, lander, None);
+    }
     world.run_for(HOUR)?;
     let (plan, home) = (world.plan_id(0).unwrap(), world.node(ALL[1]).unwrap());
     let mut seen = Vec::from_iter((0..12).map(|index| {

@@ -57,7 +57,9 @@ fn a_plan_that_fits_is_expected_whole() {
 #[test]
 fn a_silent_holder_is_named() -> Outcome {
     let mut world = fleet(&block("t", 40, "near = 'rover-4'\ninputs = ['raw/rover-4/a']"));
-    (0..3).for_each(|other| world.cut(NodeId(other), NodeId(3)));
+    for other in 0..3 {
+        world.cut(NodeId(other), NodeId(3));
+    }
     world.run_for(HOUR + 20 * MINUTE)?;
     let outlook = outlook(&world);
     assert!(outlook.by_node[&(Limit::SilentHolder, NodeId(3))] > 15.0, "{outlook:?}");
@@ -103,7 +105,9 @@ fn a_holder_that_was_in_contact_since_is_not_taken_for_unaware() -> Outcome {
             script.with("[[submit]]\nat = '430s'\nnode = 'rover-1'\nplan = 'p.toml'").start();
         world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
         world.run_for((430 + stay_s) * SECOND)?;
-        (0..3).for_each(|other| world.cut(NodeId(other), NodeId(3)));
+        for other in 0..3 {
+            world.cut(NodeId(other), NodeId(3));
+        }
         world.run_for(HOUR + 20 * MINUTE)?;
         let outlook = outlook(&world);
         assert!(!outlook.all.losses.contains_key(&Limit::Unaware), "{stay_s}: {outlook:?}");

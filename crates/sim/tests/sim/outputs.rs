@@ -67,7 +67,9 @@ fn under_overload_the_outlook_expects_the_other_output_of_each_preview_that_it_d
 fn after_one_contact(fault: Option<FaultKind>) -> Result<Simulation, Box<dyn std::error::Error>> {
     let mut world = basin(&meshes(1, "10s", ""));
     ALL[1..].iter().try_for_each(|&lander| world.stand_still(lander, 10 * MINUTE))?;
-    fault.into_iter().for_each(|fault| world.inject(ROVER, fault));
+    if let Some(fault) = fault {
+        world.inject(ROVER, fault);
+    }
     world.connect(ROVER, HOME, 250_000);
     world.run_for(90 * SECOND)?;
     world.cut(ROVER, HOME);

@@ -73,9 +73,13 @@ fn cuts_that_are_usual_for_rovers_cause_no_copies_and_a_loss_does() -> Outcome {
     let (saving, pack) = (world.payload_bytes(), world.audit().packs_of("raw/0")[0]);
     assert_eq!(world.audit().holders(pack), [maker, nodes[4]]);
     for hours in [26, 2, 30, 25] {
-        rest.iter().for_each(|&other| world.cut(maker, other));
+        for &other in rest {
+            world.cut(maker, other);
+        }
         world.run_for(hours * HOUR)?;
-        rest.iter().for_each(|&other| world.connect(maker, other, FAST));
+        for &other in rest {
+            world.connect(maker, other, FAST);
+        }
         world.run_for(3 * HOUR)?;
     }
     assert_eq!(world.payload_bytes(), saving);
@@ -94,7 +98,9 @@ fn a_repair_does_not_hold_up_a_result_on_its_way_home() -> Outcome {
     world.inject(lost, FaultKind::Destroy);
     world.run_for(10 * MINUTE)?;
     // All that the keeper sends now crosses one link, which needs three hours for the repair.
-    nodes.iter().filter(|&&it| it != keeper).for_each(|&other| world.cut(keeper, other));
+    for &other in nodes.iter().filter(|&&it| it != keeper) {
+        world.cut(keeper, other);
+    }
     world.connect(keeper, home, FAST / 40);
     world.run_for(2 * HOUR)?;
     assert!(world.payload_bytes() > (ITEMS + 2) * ITEM_BYTES && !is_repaired(&world));
@@ -118,7 +124,9 @@ fn a_rover_with_a_last_copy_waits_only_hours_for_a_lander_that_it_usually_meets(
     world.run_for(10 * MINUTE)?;
     world.inject(lost, FaultKind::Destroy);
     world.connect_all(&nodes[..4], FAST);
-    nodes[1..4].iter().for_each(|&rover| world.connect(rover, usual, FAST));
+    for &rover in &nodes[1..4] {
+        world.connect(rover, usual, FAST);
+    }
     world.run_for(4 * HOUR)?;
     assert!(!is_repaired(&world), "it did not wait for the lander");
     assert!(world.wait_for(3 * HOUR, is_repaired)?, "it waits for the lander without end");

@@ -103,7 +103,9 @@ fn tasks_finish_though_their_inputs_are_more_than_their_only_host_holds() {
     for (a, b) in [(host, relay), (relay, near), (near, far)] {
         world.connect(a, b, 20_000_000);
     }
-    (1..=54).for_each(|i| world.put_now(near, &format!("raw/{i}"), 40_000_000).unwrap());
+    for i in 1..=54 {
+        world.put_now(near, &format!("raw/{i}"), 40_000_000).unwrap();
+    }
     world.run_for(3 * HOUR).unwrap();
     let map =
         RawItem { at: world.now(), node: near, name: "map".into(), size: 30_000_000, priority: 0 };

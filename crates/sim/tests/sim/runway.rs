@@ -67,7 +67,9 @@ impl Team {
 
     /// Gives each rover a good link for half a day.
     fn recover(&mut self) -> Outcome {
-        self.rovers.iter().for_each(|&rover| self.world.connect(rover, self.lander, FAST));
+        for &rover in &self.rovers {
+            self.world.connect(rover, self.lander, FAST);
+        }
         Ok(self.world.run_for(12 * HOUR)?)
     }
 }

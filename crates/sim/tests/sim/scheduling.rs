@@ -43,7 +43,9 @@ fn one_rovers_backlog_spreads_along_a_chain() -> Outcome {
     let mut world =
         Script::new().rovers(5, "64 GB").submit("rover-1", &frames(600, "rover-1", "1d")).start();
     let nodes = everyone(&world);
-    nodes.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in nodes.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     take_frames(&mut world, nodes[0], 600, MB)?;
     // Alone it would need ten hours, and all five together two.
     assert!(world.wait_for(4 * HOUR, all_final(600))?);
@@ -276,7 +278,9 @@ fn a_brief_return_brings_home_all_the_small_results() -> Outcome {
     let nodes = everyone(&world);
     world.connect_all(&nodes, FAST);
     world.run_for(MINUTE)?;
-    nodes[1..].iter().for_each(|&lander| world.cut(nodes[0], lander));
+    for &lander in &nodes[1..] {
+        world.cut(nodes[0], lander);
+    }
     world.run_for(3 * HOUR)?;
     for i in 1..=60 {
         world.put_now(nodes[0], &format!("raw/{i}"), MB)?;

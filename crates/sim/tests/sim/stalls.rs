@@ -35,7 +35,9 @@ fn a_chain_of_full_rovers_between_two_landers_makes_room_for_new_data() -> Outco
         world.run_for(HOUR)?;
         world.cut(rover, lander);
     }
-    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in chain.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     assert_eq!(names.len(), 69);
     for round in 0..10 {
         world.run_for(4 * HOUR)?;

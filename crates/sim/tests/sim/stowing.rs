@@ -30,7 +30,9 @@ fn at_rest(script: Script) -> Result<Simulation, Box<dyn std::error::Error>> {
     world.connect(rover, others[0], FAST);
     (0..FRAMES).try_for_each(|i| world.put_now(rover, &format!("raw/{i}"), 10 * MB))?;
     world.run_until(SOL / 2)?;
-    others[2..].iter().for_each(|&archive| assert_eq!(in_memory(&world, archive), 0));
+    for &archive in &others[2..] {
+        assert_eq!(in_memory(&world, archive), 0);
+    }
     Ok(world)
 }
 

@@ -122,7 +122,9 @@ fn nodes_that_often_restart_claim_from_a_holder_that_they_never_heard_of() {
 
 #[test]
 fn a_job_that_is_handed_over_ahead_leaves_a_resumed_or_held_one_its_slot() {
-    [2_301_000_028, 2_301_000_054, 2_301_000_066].into_iter().for_each(|seed| check(seed..=seed));
+    for seed in [2_301_000_028, 2_301_000_054, 2_301_000_066] {
+        check(seed..=seed);
+    }
 }
 
 #[test]

@@ -110,7 +110,9 @@ fn the_scrub_puts_back_what_the_index_has_lost_unnoticed() {
     assert_eq!(index.execute("DELETE FROM line WHERE key = ?1", [name(7, 7).as_bytes()]), Ok(1));
     let mut disk = Disk::open(dir.path());
     assert_eq!(lost(&disk), [7]);
-    (0..10 * PAGES).for_each(|_| disk.committer.catch_up().unwrap());
+    for _ in 0..10 * PAGES {
+        disk.committer.catch_up().unwrap();
+    }
     assert_eq!(lost(&disk), []);
 }
 
@@ -130,7 +132,9 @@ fn a_repair_of_the_records_loses_only_the_damaged_page() {
 fn start_and_send(dir: &Path, list: &Path, seqs: &[u32]) -> (Vec<u32>, Vec<String>) {
     let mut disk = Disk::open(dir);
     let (sent, flaws) = disk.committer.list_sent_in(list);
-    seqs.iter().for_each(|&seq| disk.commit(vec![Write::Put(Record::Sent(id(seq), 1))]));
+    for &seq in seqs {
+        disk.commit(vec![Write::Put(Record::Sent(id(seq), 1))]);
+    }
     let seqs = |record| match record {
         Record::Sent(first, count) => first.seq..first.seq + count,
         other => panic!("{other:?}"),

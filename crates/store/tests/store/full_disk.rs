@@ -13,7 +13,9 @@ const FEW_INODES: &str = "size=16m,nr_inodes=1k";
 
 fn take_inodes(tmpfs: &Tmpfs) {
     let files = (0..2000).map(|k| tmpfs.filler().with_extension(k.to_string()));
-    files.for_each(|path| drop(std::fs::File::create(path)));
+    for path in files {
+        drop(std::fs::File::create(path));
+    }
 }
 
 #[test]
@@ -25,7 +27,9 @@ fn a_full_store_starts_refuses_bytes_deletes_and_recovers() {
     let (tmpfs, dir) = (Tmpfs::mount(mount.path()), mount.path().join("data"));
     let sample = |seq| Sample::new(seq, &[100 * KB; 4]);
     let mut disk = Disk::open(&dir);
-    (0..20).for_each(|seq| disk.put(&sample(seq)));
+    for seq in 0..20 {
+        disk.put(&sample(seq));
+    }
     drop(disk);
     tmpfs.fill();
 
@@ -41,7 +45,9 @@ fn a_full_store_starts_refuses_bytes_deletes_and_recovers() {
         disk.commit(vec![Write::Delete(RecordKey::Partial(id(30)))]);
     }
 
-    (0..10).for_each(|seq| disk.commit(deleting(id(seq))));
+    for seq in 0..10 {
+        disk.commit(deleting(id(seq)));
+    }
     assert_eq!(std::fs::metadata(dir.join("reserve")).unwrap().len(), MB as u64);
     disk.put(&sample(20));
     assert!((10..=20).all(|seq| disk.read(id(seq)).unwrap() == sample(seq).bytes));
@@ -56,7 +62,9 @@ fn a_store_with_no_inode_left_starts_and_commits() {
     let (tmpfs, dir) = (Tmpfs::mount_with(mount.path(), FEW_INODES), mount.path().join("data"));
     let sample = |seq| Sample::new(seq, &[KB]);
     let mut disk = Disk::open(&dir);
-    (0..=20).for_each(|seq| disk.put(&sample(seq)));
+    for seq in 0..=20 {
+        disk.put(&sample(seq));
+    }
     drop(disk);
     for seq in 0..20 {
         take_inodes(&tmpfs);

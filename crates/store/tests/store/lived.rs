@@ -60,11 +60,15 @@ fn copy_into(from: &Path, to: &Path) {
 fn lived() -> [TempDir; 2] {
     let dir = tempdir().unwrap();
     let mut disk = Disk::open(dir.path());
-    (0..8).for_each(|seq| disk.put(&sample(seq)));
+    for seq in 0..8 {
+        disk.put(&sample(seq));
+    }
     disk.commit(vec![Write::Stow(id(3)), Write::Stow(id(4))]);
     drop(disk);
     let mut disk = Disk::open(dir.path());
-    [0, 2, 4, 6].into_iter().for_each(|seq| disk.commit(deleting(id(seq))));
+    for seq in [0, 2, 4, 6] {
+        disk.commit(deleting(id(seq)));
+    }
     add_open(&mut disk, &sample(8));
     disk.commit(closing(&sample(8)));
     disk.commit(vec![Write::Put(Record::Partial(sample(20).manifest))]);
@@ -201,7 +205,9 @@ fn an_older_database_is_noticed_after_an_upgrade_that_no_put_follows() {
         fs::read(&database).unwrap()
     });
     assert_ne!(older, newer);
-    (0..2).for_each(|_| assert_eq!(Disk::open(dir.path()).damage, []));
+    for _ in 0..2 {
+        assert_eq!(Disk::open(dir.path()).damage, []);
+    }
     fs::write(&database, older).unwrap();
     assert_eq!(Disk::open(dir.path()).packs(), [2, 3].into());
 }

@@ -89,7 +89,9 @@ fn items_that_were_sealed_come_back_once() {
         add_items(&mut Disk::open(dir.path()), &sample());
         let mut writes: Vec<_> =
             (0..5).map(|k| Write::Delete(RecordKey::OpenItem(id(0), k))).collect();
-        writes.extend((sealed_as != id(0)).then_some(Write::Rename { from: id(0), to: sealed_as }));
+        if sealed_as != id(0) {
+            writes.push(Write::Rename { from: id(0), to: sealed_as });
+        }
         let manifest = Manifest { id: sealed_as, ..Manifest::clone(&sample().manifest) };
         writes.push(Write::Put(Record::Pack(Arc::new(manifest))));
         Disk::open(dir.path()).commit(writes);

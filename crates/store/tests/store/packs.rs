@@ -15,7 +15,9 @@ fn packs_of_every_size_survive_a_restart() {
     let sizes = [&[0][..], &[1, 0, 4 * KB], &[MB, MB + 1, 7, 3 * MB]];
     let packs: Vec<_> = (0..).zip(sizes).map(|(seq, sizes)| Sample::new(seq, sizes)).collect();
     let mut disk = Disk::open(dir.path());
-    packs.iter().for_each(|pack| disk.put(pack));
+    for pack in &packs {
+        disk.put(pack);
+    }
     drop(disk);
 
     let disk = Disk::open(dir.path());
@@ -54,7 +56,9 @@ fn dropping_small_packs_frees_the_blocks_that_they_shared() {
     let dir = tempdir().unwrap();
     let mut disk = Disk::open(dir.path());
     let packs: Vec<_> = (0..200).map(|seq| Sample::new(seq, &[700, 800])).collect();
-    packs.iter().for_each(|pack| disk.store.apply(storing(&disk.store, pack).unwrap()));
+    for pack in &packs {
+        disk.store.apply(storing(&disk.store, pack).unwrap());
+    }
     disk.commit(Vec::new());
     assert!(heap_bytes(dir.path()) > 290 * KB);
     for seq in (0..200).filter(|&seq| seq != 100) {

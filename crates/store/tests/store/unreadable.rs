@@ -17,7 +17,9 @@ fn sample(seq: u32) -> Sample {
 /// those files.
 fn fill(device: &Device) -> [PathBuf; 2] {
     let mut disk = Disk::open(&device.data());
-    (0..2).for_each(|seq| disk.put(&sample(seq)));
+    for seq in 0..2 {
+        disk.put(&sample(seq));
+    }
     drop(disk);
     [0, 1].map(|seq| Inspection::open(&device.data()).unwrap().place(id(seq), 0).unwrap().0)
 }
@@ -62,7 +64,9 @@ fn a_repair_frees_nothing_that_a_file_with_a_bad_inode_may_hold_or_name() {
         put_and_sweep(&mut Disk::open(&device.data()));
         device.toggle_inode(file);
         let disk = Disk::open(&device.data());
-        (0..3).for_each(|seq| assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes));
+        for seq in 0..3 {
+            assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes);
+        }
     }
 }
 
@@ -89,7 +93,9 @@ fn a_small_file_with_a_bad_inode_goes_by_another_name_until_that_is_mended() {
         device.toggle_inode(&data.join(name));
         let disk = Disk::open(&data);
         assert_eq!(disk.damage, []);
-        (0..3).for_each(|seq| assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes));
+        for seq in 0..3 {
+            assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes);
+        }
         assert!(!data.join(format!("{name}.spare")).exists());
     }
 }

@@ -96,7 +96,11 @@ impl AcceptanceMut<'_> {
     pub(super) fn compare_twins(&mut self, name: NameKey, task: TaskId, rival: TaskId) -> bool {
         match self.lookup().are_equal(name, task, rival) {
             Some(true) => self.cx.ledger.add_twins(task, rival),
-            Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
+            Some(false) => {
+                for it in [task, rival] {
+                    self.cx.flag(it);
+                }
+            }
             None => return false,
         }
         true
@@ -131,7 +135,9 @@ impl AcceptanceMut<'_> {
             }
             _ => None,
         });
-        Vec::from_iter(facts).into_iter().for_each(|it| self.cx.ledger.add_to_task(task, it));
+        for it in Vec::from_iter(facts) {
+            self.cx.ledger.add_to_task(task, it);
+        }
     }
 
     /// Compares what is posted of these tasks with what is here, and answers the questions.
@@ -195,7 +201,9 @@ impl AcceptanceMut<'_> {
         };
         let mut tasks = Vec::from_iter(self.acceptance.watch.tasks().filter(is_gone));
         // What waited may have been settled elsewhere.
-        tasks.iter().for_each(|task| self.wake_watchers(task.plan, task.alone()));
+        for task in &tasks {
+            self.wake_watchers(task.plan, task.alone());
+        }
         tasks.retain(|&task| self.acceptance.watch.has(task));
         self.cx.ledger.post(tasks.into_iter().map(|task| (task, Post::Asked)));
     }

@@ -171,7 +171,9 @@ impl AcceptanceMut<'_> {
                     self.cx.ledger.add_alike(task, rival);
                 }
                 // This task may yet be accepted, or another node be the first to compare them.
-                [task, rival].into_iter().for_each(|it| self.acceptance.watch.add(it, name));
+                for it in [task, rival] {
+                    self.acceptance.watch.add(it, name);
+                }
                 self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
             }
         }
@@ -384,7 +386,9 @@ impl AcceptanceMut<'_> {
                 self.judge(name);
             }
         }
-        accepted.into_iter().for_each(|tasks| self.wake_watchers(plan, tasks));
+        for tasks in accepted {
+            self.wake_watchers(plan, tasks);
+        }
         for index in made_before.into_iter().flatten() {
             self.ask_for_own_delivery(TaskId { plan, index });
         }
@@ -392,7 +396,9 @@ impl AcceptanceMut<'_> {
         for task in rivals.into_iter().flatten().map(|index| TaskId { plan, index }) {
             let name =
                 self.output_of(task).filter(|_| !self.lookup().runs_to_compare(task).is_empty());
-            name.into_iter().for_each(|name| self.cx.signal(Signal::Wanted(name, REQUEST_LIFE)));
+            if let Some(name) = name {
+                self.cx.signal(Signal::Wanted(name, REQUEST_LIFE));
+            }
         }
     }
 
@@ -417,7 +423,9 @@ impl AcceptanceMut<'_> {
     pub(super) fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
         let woken = self.acceptance.watch.0.extract_if(TaskId::range(plan, tasks), |_, _| true);
         let names: Vec<NameKey> = woken.flat_map(|(_, names)| names).collect();
-        names.into_iter().for_each(|name| self.judge(name));
+        for name in names {
+            self.judge(name);
+        }
     }
 
     /// Takes a new plan, which may make the names of tasks that are watched, or of deleted results.
@@ -444,7 +452,9 @@ impl AcceptanceMut<'_> {
     /// Files the copies of a name that were here before a plan that makes it.
     pub fn file_copies(&mut self, name: NameKey) {
         let places: SmallVec<[Place; 2]> = self.storage.shelf().usable(name).collect();
-        places.into_iter().for_each(|place| self.file_result(name, place));
+        for place in places {
+            self.file_result(name, place);
+        }
     }
 
     /// Has the name judged again once any task that makes it is accepted.

@@ -62,7 +62,9 @@ impl<'a> Inspector<'a> {
         // Work on a refused input is run again, and differs without anything being wrong with it.
         let mut rivals = copies.iter().filter(|copy| !copy.refused).map(|copy| copy.item.blob.hash);
         if rivals.next().is_some_and(|first| rivals.any(|hash| hash != first)) {
-            copies.iter_mut().for_each(|copy| copy.flagged = true);
+            for copy in &mut copies {
+                copy.flagged = true;
+            }
         }
         copies
     }

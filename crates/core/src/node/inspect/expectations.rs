@@ -166,10 +166,9 @@ impl Tally {
         }
         let Some(futures) = futures else { return self.settled += tasks * share };
         self.open += tasks;
-        self.futures
-            .iter_mut()
-            .zip(futures)
-            .for_each(|(sum, &share)| *sum += tasks * f64::from(share));
+        for (sum, &share) in self.futures.iter_mut().zip(futures) {
+            *sum += tasks * f64::from(share);
+        }
     }
 
     fn finish(mut self) -> Expectation {
@@ -234,7 +233,9 @@ impl Inquiry {
         if fits < 1.0 {
             // A planner can still make room, which the best futures count on.
             let kept = |future| if future + EXTREMES + 1 < FUTURES { fits } else { 1.0 };
-            prospects.iter_mut().for_each(|it| it.narrow(Limit::FullDisk, kept));
+            for it in &mut prospects {
+                it.narrow(Limit::FullDisk, kept);
+            }
         }
         let typical =
             typical_futures(open(&fates).map(|(kind, tasks)| (&prospects[place(kind)], tasks)));
@@ -302,7 +303,9 @@ impl Inquiry {
 /// adds up over blocks and causes. Unlike the mean of all, it is not drawn down by a rare disaster.
 fn typical_futures<'a>(kinds: impl Iterator<Item = (&'a Prospect, f64)>) -> Vec<usize> {
     let mut total = Tally::default();
-    kinds.for_each(|(prospect, tasks)| total.add(tasks, 0.0, &[], Some(&prospect.on_time)));
+    for (prospect, tasks) in kinds {
+        total.add(tasks, 0.0, &[], Some(&prospect.on_time));
+    }
     let mut futures = Vec::from_iter(0..FUTURES);
     futures.sort_by(|&a, &b| total.futures[a].total_cmp(&total.futures[b]));
     futures[FUTURES / 4..FUTURES - FUTURES / 4].to_vec()

@@ -139,7 +139,9 @@ impl Inspector<'_> {
         // Where a name has one source, the plans alone tell who waits for it.
         if state.suppliers.len() > 1 || !state.raw_names.is_empty() {
             state.tied = self.tied_tasks(state.id);
-            state.suppliers.iter_mut().for_each(|it| it.tied = self.tied_tasks(it.id));
+            for it in &mut state.suppliers {
+                it.tied = self.tied_tasks(it.id);
+            }
         }
         state
     }
@@ -313,9 +315,9 @@ impl PlanState {
             let Some(runs) = self.batches.get_mut(&batch.number) else { continue };
             let mut facts = Runs::default();
             for (tasks, cell) in runs.within(tasks) {
-                fact_of(order, cell, id, 0)
-                    .into_iter()
-                    .for_each(|it| facts.push(tasks.clone(), Shared::new(it)));
+                if let Some(it) = fact_of(order, cell, id, 0) {
+                    facts.push(tasks.clone(), Shared::new(it));
+                }
             }
             let news = runs.news_in(&facts);
             Arc::make_mut(runs).overlay(&news);

@@ -61,7 +61,9 @@ pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
 
 /// The cell as it will be once the fleet has added this fact.
 fn after(cell: &TaskCell, mut fact: Option<TaskCell>) -> Option<TaskCell> {
-    fact.iter_mut().for_each(|fact| fact.join(cell));
+    if let Some(fact) = &mut fact {
+        fact.join(cell);
+    }
     fact
 }
 

@@ -198,7 +198,9 @@ impl Untraced {
         twins.extend(self.twins.clone());
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
         let mut readers = Prefixes::default();
-        self.plans.iter().for_each(|(&id, plan)| readers.insert(plan.inputs_outline(), id));
+        for (&id, plan) in &self.plans {
+            readers.insert(plan.inputs_outline(), id);
+        }
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
                 let indices = those(marks).iter().cloned().flatten();
@@ -213,7 +215,9 @@ impl Untraced {
         }
         // The first cause found is the one kept, so the names that readers are refused go first.
         let mut acceptances = FxHashMap::<_, u32>::default();
-        named(|it| &it.decided).for_each(|(_, name)| *acceptances.entry(name).or_default() += 1);
+        for (_, name) in named(|it| &it.decided) {
+            *acceptances.entry(name).or_default() += 1;
+        }
         let has_two_sources = |name: &String| {
             acceptances.get(name) > Some(&1) || self.bound.binary_search(&NameKey::of(name)).is_ok()
         };
@@ -264,7 +268,9 @@ impl Untraced {
                     let own = definition.producer(&name).map(|index| TaskId { plan, index });
                     if own.is_none_or(|own| maker.is_some_and(|maker| are_equal(maker, own))) {
                         let gaps: Vec<_> = reached.gaps(&TaskId::range(plan, readers)).collect();
-                        gaps.iter().for_each(|gap| reached.insert(gap.clone(), cause.clone()));
+                        for gap in &gaps {
+                            reached.insert(gap.clone(), cause.clone());
+                        }
                         unfollowed.extend(gaps);
                     }
                 });
@@ -273,7 +279,9 @@ impl Untraced {
                 let Some(mut tasks) = unfollowed.pop() else { return };
                 let task = tasks.start;
                 tasks.start.index += 1;
-                unfollowed.extend((!tasks.is_empty()).then_some(tasks));
+                if !tasks.is_empty() {
+                    unfollowed.push(tasks);
+                }
                 let mut skipped =
                     marked.get(&BatchId::of(task)).into_iter().flat_map(|it| &it.skipped);
                 if !skipped.any(|tasks| tasks.contains(&task.index)) {

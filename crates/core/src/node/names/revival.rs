@@ -138,7 +138,9 @@ impl NamesMut<'_> {
         let came_back = |cell: &TaskCell| cell.skip() != Skip::NEVER && !cell.skipped();
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| came_back(cell)) {
             if cell.closed {
-                tasks.clone().for_each(|index| late.add_output(self.plans[&plan].plan.name(index)));
+                for index in tasks.clone() {
+                    late.add_output(self.plans[&plan].plan.name(index));
+                }
             }
             if late.has_any() {
                 late.changed.push((plan, tasks));
@@ -178,7 +180,9 @@ impl NamesMut<'_> {
             if came_back {
                 let (name, late) =
                     (self.plans[&task.plan].plan.name(task.index), &mut self.names.seals.late);
-                late.fresh.extend(reversed.then(|| name.clone()));
+                if reversed {
+                    late.fresh.push(name.clone());
+                }
                 late.add_output(name);
             }
         }

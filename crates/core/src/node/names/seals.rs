@@ -154,14 +154,20 @@ impl NamesMut<'_> {
         let is_lost = |pack| self.lookup().is_lost_unsent(pack);
         for pack in BTreeSet::from_iter(booked).into_iter().filter(|&pack| !is_lost(pack)) {
             let page = self.cx.book.page(pack).unwrap_or_default();
-            page.raw().for_each(|(name, _)| add(name, page.born(name).unwrap_or(pack)));
+            for (name, _) in page.raw() {
+                add(name, page.born(name).unwrap_or(pack));
+            }
         }
         for pack in self.storage.shelf().packs().map(|stored| &stored.manifest) {
-            pack.raw().for_each(|item| add(&item.name, item.birth(pack.id)));
+            for item in pack.raw() {
+                add(&item.name, item.birth(pack.id));
+            }
         }
         for (pack, roll) in self.lookup().public_rolls() {
             let page = self.cx.book.page(pack).unwrap_or_default();
-            roll.names().for_each(|name| add(name, page.born(name).unwrap_or(pack)));
+            for name in roll.names() {
+                add(name, page.born(name).unwrap_or(pack));
+            }
         }
         (own, others)
     }
@@ -181,7 +187,9 @@ impl NamesMut<'_> {
         }
         let rolls = self.lookup().public_rolls().map(|(_, roll)| roll);
         let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&seal.prefix)));
-        rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
+        for roll in &rolls.cloned().collect::<Vec<_>>() {
+            self.note_late(roll);
+        }
     }
 
     /// A plan and a seal that were given apart can both stand.
@@ -195,7 +203,9 @@ impl NamesMut<'_> {
 
     fn note_sealed_outputs(&mut self, plan: PlanId, prefixes: &BTreeSet<String>) {
         let outputs = self.plans[&plan].plan.outputs_in(prefixes);
-        outputs.into_iter().for_each(|name| self.names.seals.late.add_output(name));
+        for name in outputs {
+            self.names.seals.late.add_output(name);
+        }
     }
 
     pub fn forget_lists(&mut self) {

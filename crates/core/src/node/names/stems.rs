@@ -122,7 +122,9 @@ impl NamesMut<'_> {
             }
             ends.extend(entries.next().map(|(name, _)| name));
         }
-        packs.into_iter().for_each(|pack| rolls.review(pack));
+        for pack in packs {
+            rolls.review(pack);
+        }
         let next = self.cx.now + TURN_GAP;
         if let Some(name) = ends.into_iter().min() {
             self.names.stems.unchecked = Some((name, next));

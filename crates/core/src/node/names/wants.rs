@@ -276,7 +276,9 @@ impl NamesMut<'_> {
     fn current_wants(&mut self) -> Vec<NameKey> {
         self.note_missing_inputs();
         let met = Vec::from_iter(self.names.requests.fetches.names().filter(|&it| self.is_met(it)));
-        met.into_iter().for_each(|name| self.names.requests.fetches.remove(name));
+        for name in met {
+            self.names.requests.fetches.remove(name);
+        }
         self.names.requests.fetches.expire(self.cx);
         // By mission time, so that a restart does not begin the round again.
         let turn = self.cx.mission_time() / (TURN_BEATS * self.cx.pace.tempo());

@@ -156,7 +156,9 @@ impl Filed {
         let dossier = self.cabinet.read(DossierId::of_plan(id))?;
         crate::cover!("a filed plan is read");
         let mut ledger = Ledger::default();
-        dossier.into_iter().for_each(|(key, shard)| ledger.add(key, shard));
+        for (key, shard) in dossier {
+            ledger.add(key, shard);
+        }
         let plan = ledger.definitions(id).find_map(|it| Plan::from_bytes(&it, &self.fleet).ok())?;
         let mut known = Known::new(Arc::new(plan), ledger.header(id)?.clone(), &self.fleet);
         known.open_batches = self.cabinet.unfinished(id).iter().map(|it| it.number).collect();
@@ -166,11 +168,17 @@ impl Filed {
     /// [`Self::sort`] must follow.
     pub(super) fn add(&mut self, id: PlanId, Entry { header, prefixes, stall, .. }: &Entry<'_>) {
         if let Some(StallEntry { awaited, needed, fleet_digest, .. }) = stall {
-            awaited.iter().for_each(|prefix| self.awaited.add(prefix, id));
-            needed.iter().for_each(|prefix| self.needed.add(prefix, id));
+            for prefix in awaited {
+                self.awaited.add(prefix, id);
+            }
+            for prefix in needed {
+                self.needed.add(prefix, id);
+            }
             self.stalled.insert(id, *fleet_digest);
         }
-        prefixes.iter().for_each(|prefix| self.makers.add(prefix, id));
+        for prefix in prefixes {
+            self.makers.add(prefix, id);
+        }
         self.names.add(header.name.as_bytes(), id);
         self.by_homes.entry(header.homes.clone()).or_default().push((header.submitted, id));
         self.plans += 1;
@@ -178,7 +186,9 @@ impl Filed {
     }
 
     pub(super) fn sort(&mut self) {
-        self.by_homes.values_mut().for_each(|dated| dated.sort());
+        for dated in self.by_homes.values_mut() {
+            dated.sort();
+        }
         self.makers.sort();
         self.names.sort();
         self.awaited.sort();

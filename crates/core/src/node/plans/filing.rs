@@ -142,7 +142,9 @@ impl PlansMut<'_> {
             }
         }
         self.plans.directory.filed.sort();
-        repeats.into_values().for_each(|repeats| self.note_filed_repeats(repeats));
+        for repeats in repeats.into_values() {
+            self.note_filed_repeats(repeats);
+        }
         with_releases
     }
 

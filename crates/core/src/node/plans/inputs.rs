@@ -77,7 +77,9 @@ impl PlansMut<'_> {
             } else if only.is_none() {
                 // Any other input changes what a task waits for only if it is the last to come.
                 let complete = self.plans[&plan].complete(tasks);
-                complete.into_iter().for_each(|tasks| self.inputs_changed(plan, tasks));
+                for tasks in complete {
+                    self.inputs_changed(plan, tasks);
+                }
             }
         }
         if sharers >= POPULAR_TASKS {

@@ -107,7 +107,9 @@ impl PlansMut<'_> {
         for place in self.storage.shelf().usable(name) {
             let item = self.storage.shelf().item(place);
             let rivals = self.plans.producers(&item.name).filter(|&task| Some(task) != maker(item));
-            rivals.for_each(|task| self.cx.sync.take_plan(task.plan));
+            for task in rivals {
+                self.cx.sync.take_plan(task.plan);
+            }
         }
     }
 }

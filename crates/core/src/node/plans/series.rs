@@ -34,7 +34,9 @@ impl Plans {
                     Series::Editions => Some(it.plan.def().edition()?.of),
                     Series::Revisions => Some(it.plan.def().revision()?.of),
                 });
-                plans.extend((of == Some(source)).then_some(id));
+                if of == Some(source) {
+                    plans.push(id);
+                }
             }
             number += 1;
         }

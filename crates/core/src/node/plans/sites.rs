@@ -22,7 +22,9 @@ impl PlansMut<'_> {
         let cells = self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.sites.is_stranded());
         for (tasks, _) in cells {
             let known = self.plans.directory.get_mut(&plan);
-            known.into_iter().for_each(|it| _ = it.bare_batches.insert(tasks.start / BATCH_TASKS));
+            if let Some(it) = known {
+                it.bare_batches.insert(tasks.start / BATCH_TASKS);
+            }
         }
     }
 

@@ -92,7 +92,9 @@ impl Chain {
     fn missed(&self, now: Millis, numbers: &RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
         let mut missed =
             Numbers::from_iter(self.number_at(now).checked_sub(1).map(|last| 0..=last));
-        self.plans(numbers.clone()).for_each(|(number, _)| missed.remove(number..=number));
+        for (number, _) in self.plans(numbers.clone()) {
+            missed.remove(number..=number);
+        }
         Vec::from_iter(missed.intersection(&Numbers::from_iter([numbers.clone()])))
     }
 
@@ -126,7 +128,9 @@ impl Chain {
         let meant = asked_in_time.chain([(open, last)]).map(|(first, end)| first..=end.min(last));
         let mut numbers = Numbers::from_iter(meant.filter(|numbers| !numbers.is_empty()));
         let called_off = orders.called_off(tasks);
-        called_off.iter().chain(self.dealt_with.iter()).for_each(|it| numbers.remove(it.clone()));
+        for it in called_off.iter().chain(self.dealt_with.iter()) {
+            numbers.remove(it.clone());
+        }
         numbers
     }
 
@@ -247,7 +251,9 @@ impl PlansMut<'_> {
             self.plans.standing.add(last, repeat, known.header.submitted);
             let chain =
                 self.plans.standing.chains.get_mut(&repeat.standing).expect("it was just added");
-            repeats.iter().for_each(|&(number, _)| chain.deal_with(number));
+            for &(number, _) in &repeats {
+                chain.deal_with(number);
+            }
             chain.repeats = repeats;
         }
     }
@@ -469,7 +475,9 @@ impl PlansMut<'_> {
         // This also outranks what was said of single repeats, and gives failed tasks new attempts.
         let made =
             self.plans.standing.chain(standing).map(|chain| Vec::from_iter(chain.plans(numbers)));
-        made.into_iter().flatten().for_each(|(_, plan)| self.give(plan, tasks, order, id, now));
+        for (_, plan) in made.into_iter().flatten() {
+            self.give(plan, tasks, order, id, now);
+        }
         let orders = Shard::StandingOrders(Shared::new(StandingOrders([fact].into())));
         self.cx.ledger.add(ShardKey::StandingOrders(standing), orders);
         self.cx.push_soon();

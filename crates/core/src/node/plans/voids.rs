@@ -43,7 +43,9 @@ impl PlansMut<'_> {
         inputs.retain(|name| {
             self.lookup().sealed_out(name).is_some() && self.plans.producer_of(name).is_none()
         });
-        inputs.iter().for_each(|name| self.void(name, Some(plan)));
+        for name in &inputs {
+            self.void(name, Some(plan));
+        }
     }
 
     /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
@@ -63,8 +65,12 @@ impl PlansMut<'_> {
         if !names.is_empty() {
             self.cx.signal(Signal::DidWithoutInput);
         }
-        concerned.into_iter().for_each(|tasks| self.cx.signal(Signal::Unskipped(plan, tasks)));
-        names.iter().for_each(|name| self.void(name, only));
+        for tasks in concerned {
+            self.cx.signal(Signal::Unskipped(plan, tasks));
+        }
+        for name in &names {
+            self.void(name, only);
+        }
     }
 
     /// Skips those of these gathers that have no input left. Their tokens can come later than the seal.

@@ -25,7 +25,9 @@ impl Storage {
         let stored = self.shelf.in_memory(manifest.id);
         for plan in stored.map_or_else(|| manifest.plans(), |stored| stored.plans.clone()) {
             for &home in cx.ledger.header(plan).iter().flat_map(|header| &header.homes) {
-                nodes.extend((!nodes.contains(&home)).then_some(home));
+                if !nodes.contains(&home) {
+                    nodes.push(home);
+                }
             }
         }
         // A label leaves out a maker that delivers to itself, which speaks only to get its pack back.

@@ -102,14 +102,18 @@ impl StorageMut<'_> {
         self.cx.signal(Signal::PackShelved(pack));
         if self.is_bound_here(&manifest) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());
-            results.for_each(|lineage| self.cx.sync.take_plan(lineage.task.plan));
+            for lineage in results {
+                self.cx.sync.take_plan(lineage.task.plan);
+            }
         }
         self.storage.shelf.insert(
             manifest,
             Usage { bytes, arrived: self.cx.now, ..Usage::default() },
             false,
         );
-        (0..items).for_each(|index| self.item_arrived(pack, index));
+        for index in 0..items {
+            self.item_arrived(pack, index);
+        }
         self.review_pack(pack, take_token);
     }
 
@@ -223,7 +227,9 @@ impl StorageMut<'_> {
         let mut facts = PackCell::default();
         // A retired node cannot say that its copy is gone, so whoever has the pack says it.
         let lost = cell.keepers().filter(|&keeper| keeper != me && self.cx.is_retired(keeper));
-        lost.filter_map(|keeper| cell.retract(keeper)).for_each(|fact| facts.join(&fact));
+        for fact in lost.filter_map(|keeper| cell.retract(keeper)) {
+            facts.join(&fact);
+        }
         let calls = |cell: &PackCell| self.cx.suspects.calls_on(cell, me, &self.cx.fleet);
         let is_secure = self.cx.suspects.is_secure(&cell);
         let is_full = |keeper: NodeId| {
@@ -288,7 +294,9 @@ impl StorageMut<'_> {
         let place = self.storage.shelf.index(pack, index, name);
         if self.names.requests().is_wanted(name, self.cx.me) {
             let lineage = self.storage.shelf.item(place).lineage();
-            lineage.into_iter().for_each(|lineage| self.cx.sync.take_plan(lineage.task.plan));
+            if let Some(lineage) = lineage {
+                self.cx.sync.take_plan(lineage.task.plan);
+            }
         }
         self.cx.signal(Signal::ItemArrived(name, place));
     }
@@ -299,6 +307,8 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {
-        indices.for_each(|index| self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index))));
+        for index in indices {
+            self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index)));
+        }
     }
 }

@@ -110,7 +110,9 @@ impl StorageMut<'_> {
 
     /// Call when a client has asked for datasets.
     pub fn review_loans(&mut self) {
-        self.storage.loans.loan.iter_mut().for_each(|loan| loan.life = TIME_TO_BEGIN);
+        if let Some(loan) = &mut self.storage.loans.loan {
+            loan.life = TIME_TO_BEGIN;
+        }
         self.storage.loans.look_now(self.cx.now);
     }
 
@@ -121,11 +123,15 @@ impl StorageMut<'_> {
                 || self.cx.ledger.pack(pack).is_none_or(|cell| cell.released)
         });
         let stale: Vec<_> = stale.map(|(&pack, _)| pack).collect();
-        stale.into_iter().for_each(|pack| self.storage.loans.forget(pack));
+        for pack in stale {
+            self.storage.loans.forget(pack);
+        }
     }
 
     pub fn note_read_by_client(&mut self, name: NameKey) {
-        self.storage.loans.loan.iter_mut().for_each(|loan| _ = loan.unread.remove(&name));
+        if let Some(loan) = &mut self.storage.loans.loan {
+            loan.unread.remove(&name);
+        }
     }
 
     pub fn lend_in_time(&mut self) {
@@ -191,7 +197,9 @@ impl StorageMut<'_> {
             // It has to stay, so it has its turn now.
             self.storage.loans.forget(pack);
             let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
-            names.for_each(|name| self.cx.signal(Signal::OutputFound(name)));
+            for name in names {
+                self.cx.signal(Signal::OutputFound(name));
+            }
             self.review_pack(pack, false);
         }
     }

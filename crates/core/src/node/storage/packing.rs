@@ -348,7 +348,9 @@ impl StorageMut<'_> {
     pub(super) fn close_those(&mut self, is_meant: impl Fn(&Stream) -> bool) {
         let streams = self.storage.packing.open.keys().filter(|it| is_meant(it));
         let streams: Vec<_> = streams.cloned().collect();
-        streams.iter().for_each(|stream| self.close_pack(stream));
+        for stream in &streams {
+            self.close_pack(stream);
+        }
     }
 
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
@@ -367,7 +369,9 @@ impl StorageMut<'_> {
         if self.transport.is_in_touch() {
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
-            due.iter().for_each(|stream| self.close_pack(stream));
+            for stream in &due {
+                self.close_pack(stream);
+            }
             self.cx.wake_at(
                 self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
@@ -379,7 +383,9 @@ impl StorageMut<'_> {
     pub fn close_leftovers(&mut self, leftovers: Vec<Leftover>) {
         for leftovers in leftovers.chunk_by(|a, b| a.pack == b.pack) {
             let (old, mut label) = (leftovers[0].pack, leftovers[0].label.clone());
-            leftovers.iter().for_each(|left| label.hasten(&left.label));
+            for left in leftovers {
+                label.hasten(&left.label);
+            }
             self.delete_open_items(old, leftovers.iter().map(|left| left.index));
             // Damage to the store can leave a gap, past which the offsets are unknown.
             let whole = leftovers.iter().zip(0..).take_while(|(left, index)| left.index == *index);

@@ -22,7 +22,9 @@ impl Storage {
     /// The same for all names under a prefix.
     pub fn wake_under(&mut self, prefix: &str) {
         let vault = self.shelf.stowed.vault.clone();
-        vault.under(prefix, "").for_each(|(_, pack)| self.shelf.wake(pack));
+        for (_, pack) in vault.under(prefix, "") {
+            self.shelf.wake(pack);
+        }
     }
 
     /// Frees the stowed manifests that lookups have read. No [`Place`] in one may be used afterwards.

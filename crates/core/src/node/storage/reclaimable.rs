@@ -145,7 +145,9 @@ impl Reclaimable {
         let (Some(entry), id) = (self.get(pack), SeriesId::of(pack)) else { return false };
         let series = self.series.get_mut(&id).expect("it has the pack");
         series.sizes.remove(series.place(pack));
-        series.groups.iter_mut().for_each(|group| group.members &= !bit(pack));
+        for group in &mut series.groups {
+            group.members &= !bit(pack);
+        }
         series.groups.retain(|group| group.members != 0);
         if series.members(|it| it.class == entry.class) == 0 {
             self.by_class.remove(&(entry.class, id));

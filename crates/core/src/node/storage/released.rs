@@ -62,10 +62,12 @@ impl Entry {
 pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
     let (mut known, mut kept) = (Vec::new(), BTreeSet::new());
     ledger.visit_packs(|start, seqs, cell| {
-        known.extend(
-            (start.node == me || cell.top.len() > 1).then_some((start, seqs.start, seqs.end)),
-        );
-        kept.extend((!cell.is_released_or_spent()).then_some(start));
+        if start.node == me || cell.top.len() > 1 {
+            known.push((start, seqs.start, seqs.end));
+        }
+        if !cell.is_released_or_spent() {
+            kept.insert(start);
+        }
     });
     known.retain(|(start, ..)| kept.contains(start));
     known.sort_unstable();

@@ -242,7 +242,9 @@ impl Shelf {
     pub fn index(&mut self, pack: PackId, index: usize, name: NameKey) -> Place {
         self.wake_name(name);
         let (place, first) = self.file(pack, index, name);
-        self.name_changes.extend(first.then_some(NameChange::Arrived(place)));
+        if first {
+            self.name_changes.push_back(NameChange::Arrived(place));
+        }
         place
     }
 
@@ -319,7 +321,9 @@ impl Shelf {
     }
 
     pub fn wake_name(&mut self, name: NameKey) {
-        self.stowed.packs_with(name).into_iter().for_each(|pack| self.wake(pack));
+        for pack in self.stowed.packs_with(name) {
+            self.wake(pack);
+        }
     }
 
     pub fn check_invariants(&self) -> Outcome {

@@ -85,7 +85,9 @@ impl StorageMut<'_> {
         self.storage.stowing.staying = staying;
         self.storage.stowing.idle = idle;
         self.storage.stowing.next_for.clear();
-        indexed.into_iter().for_each(|pack| self.stow(pack));
+        for pack in indexed {
+            self.stow(pack);
+        }
     }
 
     /// Takes a pack that the driver has indexed out of memory.

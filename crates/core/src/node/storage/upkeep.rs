@@ -33,20 +33,28 @@ impl StorageMut<'_> {
                 // The ledger says that these are here. After a wipe or a rollback they may not be.
                 for missing in seqs.map(pack).filter(|&pack| !self.storage.shelf.has(pack)) {
                     owed.extend(cell.retract(self.cx.me).map(|fact| (missing, fact)));
-                    owed.extend(arrived.then(|| (missing, cell.report(self.cx.me, Arrived::Lost))));
+                    if arrived {
+                        owed.push((missing, cell.report(self.cx.me, Arrived::Lost)));
+                    }
                 }
             }
         }
-        owed.into_iter().for_each(|(pack, fact)| self.cx.ledger.add_to_pack(pack, fact));
+        for (pack, fact) in owed {
+            self.cx.ledger.add_to_pack(pack, fact);
+        }
         self.stir_among(series.start, seqs.clone());
         let stored: SmallVec<[_; 8]> = self.storage.shelf.packs_of(series.start, seqs).collect();
-        stored.into_iter().for_each(|pack| self.review_pack(pack, false));
+        for pack in stored {
+            self.review_pack(pack, false);
+        }
     }
 
     pub fn review_every_pack(&mut self) {
         self.stir_all();
         let packs: Vec<_> = self.storage.shelf.packs().map(|stored| stored.manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+        for pack in packs {
+            self.review_pack(pack, false);
+        }
     }
 
     /// Offers its copy tokens to others, while it needs their room for results.
@@ -57,7 +65,9 @@ impl StorageMut<'_> {
             let is_kept =
                 |&pack: &PackId| self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(self.cx.me));
             let packs: Vec<_> = packs.filter(is_kept).take(SHED_PACKS).collect();
-            packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+            for pack in packs {
+                self.review_pack(pack, false);
+            }
         }
     }
 
@@ -68,7 +78,9 @@ impl StorageMut<'_> {
         let packs = manifests
             .filter(|it| self.storage.addressees(self.cx, it).iter().any(|to| homes.contains(to)));
         let packs: Vec<_> = packs.map(|manifest| manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+        for pack in packs {
+            self.review_pack(pack, false);
+        }
     }
 
     fn call_up_stowed(&mut self, id: PlanId, homes: &[NodeId]) {
@@ -80,7 +92,9 @@ impl StorageMut<'_> {
         let names = tasks.into_iter().flatten().map(|task| NameKey::of(&known.plan.name(task)));
         let mut packs = PackSet::default();
         packs.extend(names.flat_map(|name| stowed.packs_with(name)));
-        packs.iter().for_each(|pack| self.note_awaited(pack, homes));
+        for pack in packs.iter() {
+            self.note_awaited(pack, homes);
+        }
     }
 
     /// The chores of storage, which give up what is no longer worth its room.

@@ -64,12 +64,14 @@ impl WorkMut<'_> {
         let stranded: Vec<_> = overdue.iter().flat_map(|it| self.stranded(it)).collect();
         // A lease on a clock that was never heard of is timed from now.
         untimed.dedup();
-        untimed.into_iter().for_each(|clock| self.cx.clocks.notice(clock, self.cx.now));
+        for clock in untimed {
+            self.cx.clocks.notice(clock, self.cx.now);
+        }
         // No node that could run these may ever get their lead input, unless it hears that there is one.
         let fact = TaskCell { sites: Sites::STRANDED, ..TaskCell::default() };
-        stranded
-            .into_iter()
-            .for_each(|(plan, tasks)| self.cx.ledger.add_to_tasks(plan, tasks, fact.clone()));
+        for (plan, tasks) in stranded {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact.clone());
+        }
         if orphans.is_empty() {
             return;
         }
@@ -130,7 +132,9 @@ impl WorkMut<'_> {
             claimed.push(Notice::Leased { plan, tasks, epoch: fact.epoch(), holder, lease, now });
             Some(fact)
         });
-        claimed.into_iter().for_each(|notice| self.cx.notice(notice));
+        for notice in claimed {
+            self.cx.notice(notice);
+        }
     }
 
     /// The tasks whose leases have ended, and the clocks of the leases that cannot be timed yet.

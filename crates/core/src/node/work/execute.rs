@@ -241,7 +241,9 @@ impl WorkMut<'_> {
         packs.sort_unstable();
         packs.dedup();
         self.make_room_beside(&packs, expected.output_bytes.min(share))?;
-        packs.iter().for_each(|&pack| self.storage.note_read(self.cx, pack));
+        for &pack in &packs {
+            self.storage.note_read(self.cx, pack);
+        }
 
         let cell = self.cx.ledger.task(task)?;
         let attempt = cell.runs.iter().filter(|run| run.id.start == self.cx.start).count() as u16;

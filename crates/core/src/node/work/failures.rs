@@ -154,7 +154,9 @@ impl WorkMut<'_> {
             self.review_all_duties();
         }
         // Others may have finished the first of a streak before it was long.
-        newly_long.iter().for_each(|task| self.weigh_failures(task.plan, task.alone()));
+        for task in &newly_long {
+            self.weigh_failures(task.plan, task.alone());
+        }
         self.publish_troubles();
         // Failing takes no time, so this node looks idle, and peers must hear why before they see that.
         if self.work.failures.appetite(&kind) > before {

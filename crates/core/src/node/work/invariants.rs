@@ -59,8 +59,12 @@ impl Work {
                 || chains.is_queued(step.before);
             agrees(&format!("whether {task:?} is queued"), chains.is_queued(task), is_queued)?;
             *queued.entry(step.lane).or_default() += if is_queued { step.work } else { 0 };
-            heads.extend((before == Some(State::Ready)).then_some(step.before));
-            left.extend(before.is_none().then_some(task));
+            if before == Some(State::Ready) {
+                heads.insert(step.before);
+            }
+            if before.is_none() {
+                left.insert(task);
+            }
         }
         let in_line = agenda.lanes().flat_map(|lane| chains.heads(lane.id));
         agrees("the heads of its chains", in_line.collect(), heads)?;

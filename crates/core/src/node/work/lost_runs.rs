@@ -125,7 +125,9 @@ impl WorkMut<'_> {
             has_stood && is_steady || age >= LONGEST_WAIT
         };
         found.retain(|(task, fact)| fact.runs.iter().all(|run| is_ripe(task, run.id.start)));
-        found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));
+        for (task, fact) in found {
+            self.cx.ledger.add_to_task(task, fact);
+        }
     }
 
     /// Whether the task has been given lost runs back, and this node has yet to stay up. The first run

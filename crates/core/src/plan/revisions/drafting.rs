@@ -270,7 +270,9 @@ impl<'p> Drafting<'p> {
             }
             let name =
                 self.versions.current(plain).map_err(|it| PlanError::of_plan(it.to_string()))?;
-            input_tags.extend((name != plain).then(|| name[plain.len()..].to_owned()));
+            if name != plain {
+                input_tags.insert(name[plain.len()..].to_owned());
+            }
             inputs.push(Some(name));
         }
         Ok(plan.spell_out(task, &self.fresh_name(&plan.plain_name(task), tag), &inputs, self.fleet))

@@ -167,7 +167,9 @@ fn spread(digits: &[Digit], base: u32, found: &mut impl FnMut(Range<u32>)) {
         [] => found(base..base + 1),
         [Digit { stride: 1, count }] => found(base..base + count),
         [Digit { stride, count }, ref faster @ ..] => {
-            (0..count).for_each(|k| spread(faster, base + k * stride, found));
+            for k in 0..count {
+                spread(faster, base + k * stride, found);
+            }
         }
     }
 }

@@ -64,7 +64,9 @@ impl Sync {
     pub fn correspond(&mut self, peer: NodeId, scope: Option<&Scope>) {
         if let Some(interest) = &mut self.interest {
             interest.meet(peer);
-            scope.into_iter().for_each(|scope| interest.serve(scope));
+            if let Some(scope) = scope {
+                interest.serve(scope);
+            }
         }
     }
 
@@ -99,7 +101,9 @@ impl Sync {
         match message {
             // They have no source: their writer may have lost them since, and must hear of its own tokens.
             SyncMessage::Facts { parcel, .. } => {
-                parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, None));
+                for (key, shard) in parcel.shards() {
+                    ledger.merge(*key, shard, None);
+                }
             }
             SyncMessage::Compare(parcel) => {
                 for (key, theirs) in parcel.shards() {
@@ -108,7 +112,9 @@ impl Sync {
                 }
             }
             SyncMessage::Sweeps(sweeps) => {
-                sweeps.iter().for_each(|sweep| _ = self.mailed_sweeps.join(sweep));
+                for sweep in &sweeps {
+                    self.mailed_sweeps.join(sweep);
+                }
             }
             SyncMessage::WrittenFor(start) => {
                 self.is_level_by_mail |= start == self.me || Bug::CatchUpOnReplay.is_planted();

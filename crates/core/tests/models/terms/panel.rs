@@ -362,7 +362,9 @@ impl Panel {
         match self.flaw {
             Some(Flaw::UnopenedSkipped) => {
                 terms.proposed.retain(|term| term.id >= candidacy.term);
-                told.for_each(|told| told.proposed.clear());
+                for told in told {
+                    told.proposed.clear();
+                }
             }
             Some(Flaw::UnnamedTermCounts) => {
                 candidacy.named.extend(terms.live().map(|term| term.id))
@@ -479,7 +481,9 @@ impl Panel {
                     let seatings = 0..self.seatings.len();
                     actions.extend(seatings.map(|seating| Action::Propose { by, after, seating }));
                 }
-                actions.extend(member.candidacy.is_some().then_some(Action::Open { by, after }));
+                if member.candidacy.is_some() {
+                    actions.push(Action::Open { by, after });
+                }
             }
             for heard in written() {
                 let runs = 0..if self.lean { 1 } else { self.runs.len() };
@@ -487,13 +491,21 @@ impl Panel {
                 let runs = runs.chain((round < self.rounds).then_some(GIVING_UP + round as usize));
                 actions.extend(runs.map(|run| Action::Vote { by, after: heard, run }));
                 let is_proposal = !world.written[heard].proposed.is_empty();
-                actions.extend(is_proposal.then_some(Action::Answer { by, to: heard }));
+                if is_proposal {
+                    actions.push(Action::Answer { by, to: heard });
+                }
             }
             let may_accept = !member.cell.closed && !member.cell.votes.is_empty();
-            actions.extend(may_accept.then_some(Action::Accept(by)));
+            if may_accept {
+                actions.push(Action::Accept(by));
+            }
             let may_retry = member.cell.round().number() + 1 < self.rounds;
-            actions.extend(may_retry.then_some(Action::Retry(by)));
-            actions.extend((world.restarts > 0).then_some(Action::Restart(by)));
+            if may_retry {
+                actions.push(Action::Retry(by));
+            }
+            if world.restarts > 0 {
+                actions.push(Action::Restart(by));
+            }
             let losses = self.kinds_of_loss.iter().filter(|_| world.losses > 0);
             actions.extend(losses.map(|&loss| Action::Lose(by, loss)));
         }

@@ -46,7 +46,11 @@ fn give_team(bench: &mut Bench, node: usize) {
 }
 
 fn cut_all(bench: &mut Bench) {
-    (0..NODES).for_each(|a| (0..NODES).for_each(|b| bench.cut(a, b)));
+    for a in 0..NODES {
+        for b in 0..NODES {
+            bench.cut(a, b);
+        }
+    }
 }
 
 fn settle(bench: &mut Bench) {
@@ -58,7 +62,9 @@ fn settle(bench: &mut Bench) {
 fn a_team_accepts_alone_once_every_node_has_answered_or_is_retired() {
     for is_retired in [false, true] {
         let mut bench = Bench::new();
-        (1..NODES).for_each(|node| give_team(&mut bench, node));
+        for node in 1..NODES {
+            give_team(&mut bench, node);
+        }
         bench.link_among(1..NODES);
         settle(&mut bench);
         let refusal = try_submit(&mut bench, 4, "new").unwrap_err();
@@ -81,7 +87,9 @@ fn a_team_accepts_alone_once_every_node_has_answered_or_is_retired() {
 #[test]
 fn a_node_that_has_gone_back_to_its_old_fleet_file_takes_no_plan_by_the_old_rule() {
     let mut bench = Bench::new();
-    (0..NODES).for_each(|node| give_team(&mut bench, node));
+    for node in 0..NODES {
+        give_team(&mut bench, node);
+    }
     bench.link_all();
     settle(&mut bench);
     let disk = bench.hosts[4].disk.clone();
@@ -92,7 +100,9 @@ fn a_node_that_has_gone_back_to_its_old_fleet_file_takes_no_plan_by_the_old_rule
 #[test]
 fn a_plan_whose_home_is_wiped_is_listed_by_a_node_that_had_signed_before_it_heard() {
     let mut bench = Bench::new();
-    (1..NODES).for_each(|node| give_team(&mut bench, node));
+    for node in 1..NODES {
+        give_team(&mut bench, node);
+    }
     bench.link_among(1..NODES);
     settle(&mut bench);
     cut_all(&mut bench);
@@ -101,7 +111,9 @@ fn a_plan_whose_home_is_wiped_is_listed_by_a_node_that_had_signed_before_it_hear
     settle(&mut bench);
     cut_all(&mut bench);
     restart(&mut bench, 0, true, Disk::new());
-    [0, 3, 4, 5].into_iter().for_each(|node| bench.link(2, node));
+    for node in [0, 3, 4, 5] {
+        bench.link(2, node);
+    }
     settle(&mut bench);
     assert!(try_submit(&mut bench, 4, "old").is_err());
     bench.link_all();
@@ -129,8 +141,12 @@ fn no_order_of_events_makes_two_plans_of_one_file() {
                     // What only this disk knew has never been anywhere else.
                     let knows = |node: usize, plan| bench.hosts[node].node.ledger().header(plan);
                     let is_lost = |plan| (0..NODES).all(|it| it == a || knows(it, plan).is_none());
-                    ids.iter_mut().for_each(|id| _ = id.take_if(|plan| is_lost(*plan)));
-                    (0..NODES).for_each(|peer| bench.cut(a, peer));
+                    for id in &mut ids {
+                        id.take_if(|plan| is_lost(*plan));
+                    }
+                    for peer in 0..NODES {
+                        bench.cut(a, peer);
+                    }
                     restart(&mut bench, a, has_team[a], Disk::new());
                     may_wipe = false;
                 }

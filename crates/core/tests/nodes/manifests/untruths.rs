@@ -76,6 +76,8 @@ fn a_bid_for_a_task_past_the_end_of_its_plan_is_ignored() {
         let facts = Message::Sync(SyncMessage::Facts { parcel, level: None });
         bench.handle(0, Event::Received(NodeId(1), facts));
     }
-    ["raw", "dem"].into_iter().for_each(|name| bench.put(0, name, name));
+    for name in ["raw", "dem"] {
+        bench.put(0, name, name);
+    }
     assert!(bench.run_until(|bench| bench.finals.contains(&real)));
 }

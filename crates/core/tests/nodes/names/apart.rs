@@ -13,7 +13,9 @@ use super::{MAP, pass, read};
 use crate::bench::{Bench, NODES};
 
 fn link_in_a_row(bench: &mut Bench, nodes: &[usize]) {
-    nodes.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
+    for pair in nodes.windows(2) {
+        bench.link(pair[0], pair[1]);
+    }
 }
 
 /// Puts the name on each of the two, and gives the packs time to come to rest.
@@ -51,7 +53,9 @@ fn data_that_cannot_drain_is_compared_with_data_that_has() {
     let mut fleet = Fleet::clone(&bench.fleet);
     fleet.nodes[2].role = Role::Lander;
     bench.fleet = Arc::new(fleet);
-    (0..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    for node in 0..NODES {
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
     link_in_a_row(&mut bench, &[0, 1, 3, 4, 5, 2]);
     put_twice(&mut bench, [0, 5]);
     assert_flagged(&mut bench, [0, 2]);

@@ -79,7 +79,9 @@ fn a_name_that_is_used_again_long_after_its_release_is_flagged() {
     bench.put(2, "raw/1", "first");
     pass(&mut bench, 1);
     release(&mut bench, "raw/1", NODES);
-    (0..3).for_each(|_| rest(&mut bench));
+    for _ in 0..3 {
+        rest(&mut bench);
+    }
     assert!(bench.try_put(0, "raw/1", "second").is_err());
     bench.put(ROVER, "raw/1", "second");
     pass(&mut bench, 2);
@@ -181,10 +183,16 @@ fn a_seal_waits_for_an_absent_keeper_that_is_known_for_one_silence_too() {
 
 /// Wipes each of these nodes in turn, with some hours of these links after each.
 fn wipe_in_turn(bench: &mut Bench, nodes: &[usize], links: &[(usize, usize)]) {
-    (0..NODES).for_each(|a| (0..a).for_each(|b| bench.cut(a, b)));
+    for a in 0..NODES {
+        for b in 0..a {
+            bench.cut(a, b);
+        }
+    }
     for &node in nodes {
         bench.restart(node, Disk::new());
-        links.iter().for_each(|&(a, b)| bench.link(a, b));
+        for &(a, b) in links {
+            bench.link(a, b);
+        }
         pass(bench, 4);
     }
 }
@@ -192,7 +200,9 @@ fn wipe_in_turn(bench: &mut Bench, nodes: &[usize], links: &[(usize, usize)]) {
 /// Enough released raw data for several answers. Gives its names.
 fn release_many(bench: &mut Bench) -> Vec<String> {
     let names = Vec::from_iter((0..3_000).map(|k| format!("raw/{k}")));
-    names.iter().for_each(|name| bench.put(2, name, "first"));
+    for name in &names {
+        bench.put(2, name, "first");
+    }
     bench.link_all();
     pass(bench, 1);
     release_raw(bench);
@@ -241,7 +251,9 @@ fn a_page_comes_back_within_minutes_though_it_was_only_just_written() {
 fn they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last() {
     let mut bench = Bench::new();
     let names = release_many(&mut bench);
-    (0..NODES).for_each(|peer| bench.cut(1, peer));
+    for peer in 0..NODES {
+        bench.cut(1, peer);
+    }
     pass(&mut bench, 56);
     wipe_in_turn(&mut bench, &[2, 0], &[(0, 2)]);
     assert!(knows_all(&mut bench, 0, &names));
@@ -389,7 +401,9 @@ fn what_a_later_backup_has_besides_is_not_released_with_it() {
 #[test]
 fn what_is_moved_out_of_a_rotten_pack_stays_released() {
     let mut bench = Bench::new();
-    ["raw/1", "raw/2"].into_iter().for_each(|name| bench.put(ROVER, name, name));
+    for name in ["raw/1", "raw/2"] {
+        bench.put(ROVER, name, name);
+    }
     bench.link_all();
     let plan = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw/1", "never"], false)]));
     rest(&mut bench);

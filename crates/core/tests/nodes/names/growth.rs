@@ -25,7 +25,9 @@ struct Stowed(Vec<SharedManifest>);
 impl Vault for Stowed {
     fn inventory(&self) -> Inventory {
         let mut inventory = Inventory::default();
-        self.0.iter().for_each(|pack| inventory.add(pack));
+        for pack in &self.0 {
+            inventory.add(pack);
+        }
         inventory
     }
 
@@ -52,14 +54,18 @@ impl Vault for Stowed {
 
 fn grown(bench: &Bench) -> Arc<Fleet> {
     let mut fleet = Fleet::clone(&bench.fleet);
-    (3..5).for_each(|node| fleet.nodes[node].role = Role::Lander);
+    for node in 3..5 {
+        fleet.nodes[node].role = Role::Lander;
+    }
     Arc::new(fleet)
 }
 
 /// The new landers form a second basin with the new rover.
 fn grow(bench: &mut Bench) {
     bench.fleet = grown(bench);
-    (0..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    for node in 0..NODES {
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
     bench.link_among(3..6);
 }
 
@@ -90,7 +96,9 @@ fn what_was_stowed_before_the_fleet_grew_is_compared() {
     let mut bench = Bench::new();
     bench.link_among(0..3);
     // The last is past what one turn goes through, and the two makers share its stem.
-    (0..6_000).for_each(|k| bench.put(OLD_ROVER, &format!("frames/{k}"), "frame"));
+    for k in 0..6_000 {
+        bench.put(OLD_ROVER, &format!("frames/{k}"), "frame");
+    }
     pass(&mut bench, 1);
     for (maker, name) in [(OLD_ROVER, "maps/dem"), (1, "maps/sun")] {
         bench.put(maker, name, name);

@@ -19,7 +19,9 @@ fn fleet_of(role: Role) -> Bench {
     let mut bench = Bench::new();
     let nodes = bench.fleet.nodes.iter().map(|spec| NodeSpec { role, ..spec.clone() }).collect();
     bench.fleet = Arc::new(Fleet { nodes, ..Fleet::clone(&bench.fleet) });
-    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    for node in 0..NODES {
+        bench.restart(node, Disk::new());
+    }
     bench
 }
 
@@ -174,13 +176,17 @@ fn a_retried_task_finishes_though_its_run_was_released_before_its_input_was_acce
     let blocks: Vec<BlockDef> = vec![near(0, block("map", 1, &[], true)), route];
     let id = bench.submit(0, &plan(0..4, blocks));
     assert!(bench.finish(0, false) && bench.finish(0, false));
-    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Cancel));
+    for index in 0..2 {
+        order(&mut bench, task(id, index), Order::Cancel);
+    }
     bench.link_all();
     pass(&mut bench, 1);
     let names = vec![MAP.into(), "route/1".into()];
     bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
     assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("route/1").is_none())));
-    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Retry));
+    for index in 0..2 {
+        order(&mut bench, task(id, index), Order::Retry);
+    }
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
 }
 
@@ -236,7 +242,9 @@ fn twins_that_differ_are_flagged_though_both_were_deleted_before_an_upgrade() {
     for have_met in [false, true] {
         let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("new")]);
         release_everywhere(&mut bench, &HOMES, MAP);
-        (0..NODES).for_each(|node| forget_prints(&mut bench, node));
+        for node in 0..NODES {
+            forget_prints(&mut bench, node);
+        }
         bench.link_all();
         bench.drain();
         let flags =
@@ -259,10 +267,14 @@ fn twins_that_differ_are_flagged_though_both_were_deleted_before_an_upgrade() {
 fn equal_twins_are_not_flagged_while_the_one_node_with_a_fingerprint_is_away() {
     let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("old")]);
     release_everywhere(&mut bench, &HOMES, MAP);
-    (0..NODES).filter(|it| !HOMES.contains(it)).for_each(|node| forget_prints(&mut bench, node));
+    for node in (0..NODES).filter(|it| !HOMES.contains(it)) {
+        forget_prints(&mut bench, node);
+    }
     let (away, [a, b]) = (HOMES[1], plans.map(|id| task(id, 0)));
     bench.link_all();
-    (0..NODES).filter(|&it| it != away).for_each(|peer| bench.cut(away, peer));
+    for peer in (0..NODES).filter(|&it| it != away) {
+        bench.cut(away, peer);
+    }
     pass(&mut bench, 30);
     assert!(bench.hosts[0].node.ledger().is_print_asked_for(b));
     bench.link_all();
@@ -340,7 +352,9 @@ fn a_retried_task_finishes_though_its_released_run_was_built_on_an_input_that_lo
     let route = near(0, block("route", 1, &[MAP], false));
     let id = bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true)), route]));
     assert!(bench.finish(0, true) && bench.finish(0, false));
-    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Cancel));
+    for index in 0..2 {
+        order(&mut bench, task(id, index), Order::Cancel);
+    }
     bench.link_all();
     pass(&mut bench, 1);
     // The two results share a pack.
@@ -419,7 +433,9 @@ fn a_retry_does_not_hold_up_a_released_result_whose_input_is_gone_too() {
     order(&mut bench, map, Order::Cancel);
     bench.link(0, 1);
     pass(&mut bench, 1);
-    ["raw/1", MAP].into_iter().for_each(|name| release(&mut bench, name, 2));
+    for name in ["raw/1", MAP] {
+        release(&mut bench, name, 2);
+    }
     // It is not stopped, so the answer to a retry does not count it.
     assert_eq!(stage(&bench, map), Stage::Waiting);
     retry(&mut bench, 5, map).unwrap();

@@ -27,7 +27,9 @@ fn work_on_a_flagged_name_that_is_not_accepted_is_refused_where_its_bytes_are_no
     // No two runs agree.
     while !is_flagged(&bench, 0, id) || bench.hosts[0].node.locate(ROUTE).is_none() {
         assert!(bench.run_until(|bench| bench.hosts.iter().any(|it| !it.jobs.is_empty())));
-        (0..3).for_each(|node| _ = bench.finish(node, true));
+        for node in 0..3 {
+            bench.finish(node, true);
+        }
         bench.drain();
     }
     bench.link(0, 5);
@@ -41,7 +43,9 @@ fn work_on_a_flagged_name_that_is_not_accepted_is_refused_where_its_bytes_are_no
 #[test]
 fn a_withdrawal_reaches_a_node_that_has_only_the_equal_twin() {
     let (mut bench, plans) = split_fleet(vec![map("same")], vec![map("same")]);
-    (3..5).for_each(|peer| bench.cut(5, peer));
+    for peer in 3..5 {
+        bench.cut(5, peer);
+    }
     bench.link_among(0..5);
     bench.command(0, Command::Fetch(vec![MAP.into()])).unwrap();
     pass(&mut bench, 2);
@@ -113,7 +117,9 @@ fn accept_twin_late(arg: &str, name: &str) -> (Bench, [PlanId; 2]) {
     assert!(bench.finish(5, false));
     assert!(bench.run_until(|bench| bench.finals.contains(&task(first, 0))));
     release(&mut bench, MAP, 4);
-    (0..2).for_each(|lander| bench.link(lander, 5));
+    for lander in 0..2 {
+        bench.link(lander, 5);
+    }
     pass(&mut bench, 2);
     assert!(bench.hosts[0].node.locate(MAP).is_some());
     bench.link(4, 5);
@@ -172,7 +178,9 @@ fn a_fingerprint_is_kept_for_a_twin_that_has_yet_to_run() {
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.contains(&task(first, 0))));
     release(&mut bench, MAP, 6);
-    (0..6).for_each(|_| _ = bench.run_until(|_| false));
+    for _ in 0..6 {
+        bench.run_until(|_| false);
+    }
     bench.put(5, "raw/late", "late");
     assert!(bench.run_until(|bench| bench.finals.contains(&task(second, 0))));
     assert!(is_flagged(&bench, 5, first) && is_flagged(&bench, 5, second));
@@ -202,7 +210,9 @@ fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
 
     // The first is accepted where nobody can compare the two, and node 5 hears only that.
     bench.messages_of_a_meeting(0, 3);
-    [(0, 3), (2, 5)].into_iter().for_each(|(a, b)| bench.cut(a, b));
+    for (a, b) in [(0, 3), (2, 5)] {
+        bench.cut(a, b);
+    }
     bench.link(3, 4);
     assert!(bench.run_until(|bench| bench.accepted.contains_key(&task(first, 0))));
     bench.messages_of_a_meeting(3, 5);
@@ -301,9 +311,13 @@ fn a_task_with_no_host_left_has_not_failed_while_its_passed_over_run_may_be_acce
     bench.command(4, cancel).unwrap();
     bench.link_among(0..5);
     pass(&mut bench, 1);
-    (0..4).for_each(|node| bench.cut(node, 4));
+    for node in 0..4 {
+        bench.cut(node, 4);
+    }
     bench.command(0, Command::Retire(NodeId(4))).unwrap();
-    (0..4).for_each(|node| bench.link(node, 5));
+    for node in 0..4 {
+        bench.link(node, 5);
+    }
     assert!(bench.run_until(|bench| bench.finals.contains(&second)));
     pass(&mut bench, 1);
     assert_eq!(bench.hosts[0].node.ledger().task(route).unwrap().results().count(), 0);

@@ -29,7 +29,9 @@ pub fn run_on_both_sides(bench: &mut Bench, wrong: bool) -> PlanId {
     bench.slow_jobs = true;
     let id = bench.submit(0, &plan(0..4, vec![near(5, map("a"))]));
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-    (0..NODES).for_each(|peer| bench.cut(5, peer));
+    for peer in 0..NODES {
+        bench.cut(5, peer);
+    }
     bench.finish(5, wrong);
     bench.slow_jobs = false;
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
@@ -70,7 +72,9 @@ fn gather_short(bench: &mut Bench) {
 fn work_on_a_short_gather_is_refused_where_its_bytes_are_not() {
     for is_released in [false, true] {
         let mut bench = Bench::new();
-        [(0, 1), (0, 2), (0, 3)].into_iter().for_each(|(a, b)| bench.link(a, b));
+        for (a, b) in [(0, 1), (0, 2), (0, 3)] {
+            bench.link(a, b);
+        }
         gather_short(&mut bench);
         assert!(read(&bench, 3, "route/1").is_ok());
         if is_released {
@@ -126,8 +130,12 @@ fn a_pinned_result_stays_readable_when_an_equal_twin_turns_up() {
         .command(2, Command::Pin { node: NodeId(2), names: vec![MAP.into()], keep: true })
         .unwrap();
     assert!(bench.run_until(|bench| read(bench, 2, MAP).is_ok()));
-    (0..2).for_each(|peer| bench.cut(2, peer));
-    (3..6).for_each(|peer| bench.link(0, peer));
+    for peer in 0..2 {
+        bench.cut(2, peer);
+    }
+    for peer in 3..6 {
+        bench.link(0, peer);
+    }
     pass(&mut bench, 2);
     bench.link(0, 2);
     pass(&mut bench, 1);
@@ -221,7 +229,9 @@ fn a_fetch_is_not_used_up_by_a_run_that_loses() {
     bench.slow_jobs = true;
     let id = bench.submit(0, &plan(0..4, vec![near(5, map("a"))]));
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-    (0..NODES).for_each(|peer| bench.cut(5, peer));
+    for peer in 0..NODES {
+        bench.cut(5, peer);
+    }
     bench.slow_jobs = false;
     bench.command(5, Command::Fetch(vec![MAP.into()])).unwrap();
     bench.finish(5, true);

@@ -29,7 +29,9 @@ fn outgrown_home() -> (Bench, Vec<String>) {
     let mut bench = Bench::new();
     let home = &mut Arc::make_mut(&mut bench.fleet).nodes[HOME];
     (home.storage_bytes, home.slots, bench.slow_jobs) = (5 * RESULT_BYTES, 0, true);
-    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    for node in 0..NODES {
+        bench.restart(node, Disk::new());
+    }
     bench.link_all();
     let large = BlockDef { output_bytes: RESULT_BYTES, ..block("t", RESULTS as u64, &[], false) };
     bench.submit(HOME, &plan(0..4, vec![large]));

@@ -33,7 +33,9 @@ impl Bench {
         while !done(self) && self.now < end {
             self.wait(5 * MINUTE);
             self.drain();
-            (0..NODES).for_each(|node| self.squeeze(node));
+            for node in 0..NODES {
+                self.squeeze(node);
+            }
             self.drain();
         }
         done(self)

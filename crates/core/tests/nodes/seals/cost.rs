@@ -33,7 +33,9 @@ fn seal(bench: &mut Bench, node: usize, prefix: &str) {
 }
 
 fn put_frames(bench: &mut Bench, count: u64) {
-    (1..=count).for_each(|frame| bench.put(0, &format!("raw/{frame}"), "frame"));
+    for frame in 1..=count {
+        bench.put(0, &format!("raw/{frame}"), "frame");
+    }
 }
 
 #[test]
@@ -45,8 +47,9 @@ fn a_plan_of_rows_costs_the_same_after_many_seals() {
     let rows: PlanDef = plan(0..4, (0..20_000).map(row).collect());
     let [one, many] = least_times([1, 3_600], |seals| {
         let mut bench = Bench::new();
-        (0..seals)
-            .for_each(|k| seal(&mut bench, 0, &format!("raw/rover-{}/sol-{}/", k % 60, k / 60)));
+        for k in 0..seals {
+            seal(&mut bench, 0, &format!("raw/rover-{}/sol-{}/", k % 60, k / 60));
+        }
         time_of(|| _ = bench.submit(0, &rows))
     });
     assert!(many < 4 * one, "{many} ns against {one}");

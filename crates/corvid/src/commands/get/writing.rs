@@ -31,7 +31,9 @@ impl Layout {
     pub(super) fn add(&mut self, name: &str) {
         let name = self.plain(name);
         self.taken.extend(name.match_indices('/').map(|(at, _)| format!("{}/", &name[..at])));
-        self.taken.extend(name.ends_with(PROVISIONAL).then(|| name.to_owned()));
+        if name.ends_with(PROVISIONAL) {
+            self.taken.insert(name.to_owned());
+        }
         while name.contains(&self.suffix) {
             self.suffix.push('_');
         }
@@ -76,7 +78,9 @@ impl Writer<'_> {
                         self.report.empty += 1;
                         self.report.flagged += u64::from(flagged);
                         self.expect_no_file(&name);
-                        self.done.extend(self.args.follow.then_some((name, true)));
+                        if self.args.follow {
+                            self.done.push((name, true));
+                        }
                         continue;
                     }
                     ReadOutcome::Read(content) => {
@@ -149,7 +153,9 @@ impl Writer<'_> {
             self.drafts.publish()?;
             drafts::remove_copy(&former, &path)?;
         }
-        self.done.extend(self.args.follow.then(|| (name.to_owned(), false)));
+        if self.args.follow {
+            self.done.push((name.to_owned(), false));
+        }
         self.report.moved += u64::from(moved);
         self.report.flagged += u64::from(content.flagged);
         match content.provisional {

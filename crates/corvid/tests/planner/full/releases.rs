@@ -93,7 +93,9 @@ fn a_pin_on_an_absent_rover_holds_data_that_it_has_never_had() {
     basin.until("l1", "usage", |ran| ran.mentions("19 B") && ran.mentions("word comes from r2"));
     basin.run("l1", "why maps/b").says("once its room is needed");
     basin.fleet.rejoin("r2");
-    LANDERS.iter().for_each(|lander| until_held(&basin, lander, "maps/b", false));
+    for lander in &LANDERS {
+        until_held(&basin, lander, "maps/b", false);
+    }
     assert!(LANDERS.iter().all(|lander| has(&basin, lander, "maps/a")));
     assert_eq!(basin.run("r2", "get maps/a --timeout 60s").exits(0).out, "the only map");
 }
@@ -128,7 +130,9 @@ fn a_late_run_is_compared_with_a_result_that_was_deleted_for_room() {
     basin.submit("l1", "p", &[("mesh", "fickle", "inputs = ['frame']\nnear = 'r3'")]).exits(0);
     basin.until("r3", "tasks p", |ran| ran.mentions("mesh"));
     basin.isolate("r3");
-    ["r3", "r1"].iter().for_each(|node| basin.put(node, "frame", "frame"));
+    for node in &["r3", "r1"] {
+        basin.put(node, "frame", "frame");
+    }
     basin.until("r3", "tasks p --stale", |ran| ran.mentions("local"));
     basin.until("l1", "status p --json", |ran| ran.json()["answer"]["counts"]["accepted"] == 1);
     basin.submit("l1", "q", &[("map", "copy", "inputs = ['mesh']\nnear = 'r1'")]).exits(0);
@@ -136,7 +140,9 @@ fn a_late_run_is_compared_with_a_result_that_was_deleted_for_room() {
     until_drained(&basin, "l1", "mesh");
     basin.run("l1", "release mesh").exits(0);
     delete_for_room(&basin, "mesh");
-    ["r1", "r2"].iter().for_each(|node| until_held(&basin, node, "mesh", false));
+    for node in &["r1", "r2"] {
+        until_held(&basin, node, "mesh", false);
+    }
     basin.fleet.rejoin("r3");
     basin.until("l1", "flags", |ran| ran.code == 1 && ran.mentions("mesh"));
     basin.until("l1", "why map", |ran| ran.mentions("flagged"));
@@ -152,7 +158,9 @@ fn a_pinned_last_copy_gets_keepers_again() {
     basin.run("l1", "release --prefix maps/").exits(0);
     delete_for_room(&basin, "maps/dem");
     basin.fleet.rejoin("r1");
-    LANDERS.iter().for_each(|lander| until_held(&basin, lander, "maps/dem", true));
+    for lander in &LANDERS {
+        until_held(&basin, lander, "maps/dem", true);
+    }
     basin.isolate("r1");
     for k in 0..8 {
         basin.exec("r1", &["put", &format!("raw/{k}"), "-"], "r".repeat(2_200_000).as_bytes());
@@ -170,7 +178,9 @@ fn a_put_after_a_deletion_that_its_node_has_not_heard_of_is_kept() {
     delete_for_room(&basin, "raw/a");
     basin.exec("r1", &["put", "raw/a", "-", "--wait", "--timeout", "1s"], b"frame").exits(3);
     basin.fleet.rejoin("r1");
-    LANDERS.iter().for_each(|lander| until_held(&basin, lander, "raw/a", true));
+    for lander in &LANDERS {
+        until_held(&basin, lander, "raw/a", true);
+    }
     // Once the rover has heard of the mark, and deleted its old copy.
     basin.until("r1", "ls raw/a --json", |ran| {
         let dataset = ran.json()["answer"][0].clone();
@@ -224,7 +234,9 @@ fn what_was_built_on_a_short_gather_is_flagged_though_the_gather_was_deleted() {
     let basin = basin(3);
     basin.isolate("r3");
     basin.put("r3", "raw/site/2", "frame 2\n");
-    (0..2).for_each(|k| basin.put("r1", &format!("raw/site/{k}"), &format!("frame {k}\n")));
+    for k in 0..2 {
+        basin.put("r1", &format!("raw/site/{k}"), &format!("frame {k}\n"));
+    }
     basin.run("r1", "seal raw/site/").exits(0);
     let gather = "inputs = ['raw/site/{0..9}']\ngather = true";
     basin.submit("l1", "a", &[("work/mosaic", "sort", gather)]).exits(0);
@@ -234,7 +246,9 @@ fn what_was_built_on_a_short_gather_is_flagged_though_the_gather_was_deleted() {
     until_drained(&basin, "l1", "work/mosaic");
     basin.run("l1", "release --prefix work/").exits(0);
     delete_for_room(&basin, "work/mosaic");
-    ["r1", "r2"].iter().for_each(|node| until_held(&basin, node, "work/mosaic", false));
+    for node in &["r1", "r2"] {
+        until_held(&basin, node, "work/mosaic", false);
+    }
     basin.run("l1", "get route").exits(0);
     basin.fleet.rejoin("r3");
     basin.until("l1", "get route", |ran| ran.code == 1).says("flagged");

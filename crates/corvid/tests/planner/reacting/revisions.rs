@@ -32,7 +32,9 @@ fn planned(survey: &str) -> Basin {
 
 fn take_frames(basin: &Basin) {
     for rover in ["r1", "r2", "r3"] {
-        (1..=9).for_each(|i| basin.write(&format!("{rover}/{i}"), format!("{rover} {i}\n")));
+        for i in 1..=9 {
+            basin.write(&format!("{rover}/{i}"), format!("{rover} {i}\n"));
+        }
         basin.run(rover, &format!("put raw/{rover}/ {rover} --each")).exits(0);
     }
 }

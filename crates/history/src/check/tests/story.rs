@@ -397,7 +397,9 @@ impl Story {
     /// Changes what the nodes list from that second on.
     pub fn edit(&mut self, nodes: &[usize], from: usize, change: impl Fn(&mut View)) {
         for views in &mut self.views[from..] {
-            nodes.iter().for_each(|&node| change(&mut views[node]));
+            for &node in nodes {
+                change(&mut views[node]);
+            }
         }
     }
 

@@ -101,7 +101,9 @@ impl Ceilings {
                 let kept = |share: f64| ((allowed * share - before) / needed).clamp(0.0, 1.0);
                 if needed > 0.0 && kept(LEAST_YIELD) < 1.0 {
                     let kept = |future| kept(LEAST_YIELD + (1.0 - LEAST_YIELD) * luck(future));
-                    users.iter().for_each(|&(place, _)| prospects[place].narrow(*limit, kept));
+                    for &(place, _) in users {
+                        prospects[place].narrow(*limit, kept);
+                    }
                 }
                 *taken.entry(*due).or_default() += needed.min(allowed - before).max(0.0);
             }
@@ -124,7 +126,9 @@ impl Volumes {
             for (from, to, bps) in contact.directions() {
                 let node = if is_sent { from } else { to };
                 let contacts = volumes.contacts.get_mut(node.index());
-                contacts.into_iter().for_each(|it| it.push((start, end, bytes_in(1.0, bps))));
+                if let Some(it) = contacts {
+                    it.push((start, end, bytes_in(1.0, bps)));
+                }
             }
             volumes.end = volumes.end.max(contact.end);
         }

@@ -66,7 +66,9 @@ fn scatter(key: impl std::hash::Hash) -> u64 {
 
 fn members(labels: impl Iterator<Item = (usize, usize)>) -> impl Iterator<Item = Vec<usize>> {
     let mut sets = BTreeMap::<usize, Vec<usize>>::new();
-    labels.for_each(|(node, label)| sets.entry(label).or_default().push(node));
+    for (node, label) in labels {
+        sets.entry(label).or_default().push(node);
+    }
     sets.into_values()
 }
 
@@ -108,9 +110,9 @@ impl Desk<'_> {
                 let chances =
                     Vec::from_iter(last_heard.map(|&node| suspicions[node].0 * suspicions[node].1));
                 let chance = chances.iter().sum::<f64>() / chances.len() as f64;
-                nodes.iter().for_each(|&it| {
-                    (explained[it], company[it]) = (past, suspicions.len() + number)
-                });
+                for &it in &nodes {
+                    (explained[it], company[it]) = (past, suspicions.len() + number);
+                }
                 // One draw says both whether there is a cut and how long it is.
                 let odds = draws((number, 0)).map(|draw| draw / chance.max(1e-9));
                 all.push(Cut { from: [0.0; FUTURES], past, odds, nodes });

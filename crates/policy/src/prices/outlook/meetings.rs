@@ -53,12 +53,16 @@ impl Meetings {
             let within = windows[later..].iter().take_while(|&&(from, _)| from < end).count();
             if contact.is_interactive() {
                 *closeness.entry(pair).or_default() += 1.0;
-                pairs[later..later + within].iter_mut().for_each(|pairs| pairs.push(pair));
+                for pairs in &mut pairs[later..later + within] {
+                    pairs.push(pair);
+                }
                 continue;
             }
             for pass in contact.directions().map(|(from, to, _)| [from.index(), to.index()]) {
                 usual_passes.insert(pass);
-                passes[later..later + within].iter_mut().for_each(|passes| passes.push(pass));
+                for passes in &mut passes[later..later + within] {
+                    passes.push(pass);
+                }
             }
         }
         if closeness.is_empty() {
@@ -103,7 +107,9 @@ fn volumes(view: &View<'_>, edges: &[f64], teams: &[usize], end: f64) -> Vec<Vec
         let later = edges[1..].partition_point(|&edge| edge <= from);
         for shift in (later..volumes.len()).take_while(|&it| a.0 != b.0 && edges[it] < to) {
             let time = to.min(edges[shift + 1]) - from.max(edges[shift]);
-            [a, b].into_iter().for_each(|(team, bps)| volumes[shift][team] += bytes_in(time, bps));
+            for (team, bps) in [a, b] {
+                volumes[shift][team] += bytes_in(time, bps);
+            }
         }
     }
     for (at, volumes) in edges.windows(2).zip(&mut volumes).filter(|(at, _)| now + at[1] > end) {
@@ -130,9 +136,9 @@ fn teams(view: &View<'_>, closeness: &[(Pair, f64)]) -> Vec<usize> {
     let mut teams = Vec::from_iter(0..met.len());
     for node in (0..ROUNDS).flat_map(|_| 0..met.len()) {
         let mut pulls = std::collections::BTreeMap::<usize, f64>::new();
-        met[node]
-            .iter()
-            .for_each(|&(other, close)| *pulls.entry(teams[other]).or_default() += close);
+        for &(other, close) in &met[node] {
+            *pulls.entry(teams[other]).or_default() += close;
+        }
         teams[node] = pulls.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(node, |it| it.0);
     }
     teams
@@ -151,6 +157,8 @@ pub fn components(nodes: usize, pairs: impl Iterator<Item = Pair>) -> Vec<usize>
         });
         roots[a.max(b)] = a.min(b);
     }
-    (0..nodes).for_each(|node| roots[node] = roots[roots[node]]);
+    for node in 0..nodes {
+        roots[node] = roots[roots[node]];
+    }
     roots
 }

@@ -245,11 +245,14 @@ impl Shop {
             let capacities = Vec::from_iter(self.rates[shift].iter().map(|rate| rate * length));
             self.export(meetings, &mut books, shift, companies, future);
             let mut of_team = vec![0.0; nodes];
-            meetings.teams.iter().zip(&capacities).for_each(|(&team, it)| of_team[team] += it);
+            for (&team, it) in meetings.teams.iter().zip(&capacities) {
+                of_team[team] += it;
+            }
             let mut held = vec![0.0; nodes * self.bids.len()];
             let key = |it: &Holding| it.group * nodes + meetings.teams[it.node.index()];
-            self.open_in(&books, shift)
-                .for_each(|(holding, it)| held[key(it)] += books.accounts[holding].left);
+            for (holding, it) in self.open_in(&books, shift) {
+                held[key(it)] += books.accounts[holding].left;
+            }
             let offers = Vec::from_iter(self.open_in(&books, shift).map(|(holding, it)| {
                 let (node, Account { left, free, .. }) = (it.node.index(), books.accounts[holding]);
                 let is_idle = it.unaware && !has_heard[node];
@@ -329,9 +332,9 @@ impl Shop {
         offers: Vec<Offer>,
     ) {
         let mut parties = BTreeMap::<usize, (Vec<usize>, Vec<Offer>)>::new();
-        offers
-            .into_iter()
-            .for_each(|offer| parties.entry(offer.company).or_default().1.push(offer));
+        for offer in offers {
+            parties.entry(offer.company).or_default().1.push(offer);
+        }
         for (node, company) in companies.iter().enumerate().filter(|&(it, _)| capacities[it] > 0.0)
         {
             parties.entry(*company).and_modify(|(nodes, _)| nodes.push(node));
@@ -400,9 +403,13 @@ impl Shop {
                 (most.min(wanted[group]).min(usable[group]) - done[group]).min(capacity).max(0.0);
             (done[group], capacity) = (done[group] + work, capacity - work);
         };
-        order.iter().zip(admitted).for_each(|(&group, work)| serve(group, work));
+        for (&group, work) in order.iter().zip(admitted) {
+            serve(group, work);
+        }
         order.sort_by(|&a, &b| self.bids[b].0.total_cmp(&self.bids[a].0));
-        order.iter().for_each(|&group| serve(group, wanted[group]));
+        for &group in &order {
+            serve(group, wanted[group]);
+        }
         done
     }
 

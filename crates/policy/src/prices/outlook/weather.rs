@@ -114,7 +114,9 @@ fn reached(
     passes: impl Iterator<Item = Pair> + Clone,
 ) -> Vec<bool> {
     let mut knows = vec![false; companies.len()];
-    sources.for_each(|node| knows[companies[node]] = true);
+    for node in sources {
+        knows[companies[node]] = true;
+    }
     let between = passes.map(|pass| pass.map(|node| companies[node]));
     while let Some([_, to]) = between.clone().find(|&[from, to]| knows[from] && !knows[to]) {
         knows[to] = true;

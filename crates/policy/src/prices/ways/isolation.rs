@@ -52,11 +52,15 @@ fn isolated_in(forecast: &Forecast, vicinity: &Vicinity, step: u64) -> Vec<bool>
     for contact in contacts.take_while(|it| it.start < end).filter(|it| it.end > start) {
         let (a, b) = (groups[contact.a.index()], groups[contact.b.index()]);
         if a != b {
-            groups.iter_mut().filter(|group| **group == b).for_each(|group| *group = a);
+            for group in groups.iter_mut().filter(|group| **group == b) {
+                *group = a;
+            }
         }
     }
     let mut sizes = vec![0; groups.len()];
-    groups.iter().for_each(|&group| sizes[group] += 1);
+    for &group in &groups {
+        sizes[group] += 1;
+    }
     let largest = sizes.iter().copied().max().unwrap_or(0);
     groups.iter().map(|&group| 2 * sizes[group] < largest).collect()
 }

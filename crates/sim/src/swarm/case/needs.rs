@@ -26,7 +26,9 @@ pub fn add(dice: &mut Dice, files: &mut [(String, String)]) {
         ];
         keys.into_iter().filter(|_| dice.chance(0.3)).collect()
     };
-    others.iter_mut().for_each(|(_, text)| *text = after_each(text, "[[tasks]]\n", &mut needs));
+    for (_, text) in others.iter_mut() {
+        *text = after_each(text, "[[tasks]]\n", &mut needs);
+    }
 }
 
 fn after_each(text: &str, header: &str, mut keys: impl FnMut() -> String) -> String {

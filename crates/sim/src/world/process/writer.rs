@@ -72,7 +72,9 @@ impl World {
         }
         for receipt in std::mem::take(&mut process.receipts) {
             let free = self.process(id).writer.gate.pass_answer(Held::Receipt(receipt));
-            free.into_iter().for_each(|held| self.let_out(id, held));
+            if let Some(held) = free {
+                self.let_out(id, held);
+            }
         }
         for effect in effects {
             let process = self.process(id);
@@ -83,7 +85,9 @@ impl World {
                 _ => None,
             };
             let free = process.writer.gate.pass(effect, |effect| Held::Effect(effect, session));
-            free.into_iter().for_each(|held| self.let_out(id, held));
+            if let Some(held) = free {
+                self.let_out(id, held);
+            }
         }
         self.sync_in_time(id);
     }
@@ -180,7 +184,9 @@ impl World {
                 Held::Receipt(receipt) => receipts.push(receipt),
             }
         }
-        receipts.into_iter().for_each(|receipt| self.answer(id, receipt));
+        for receipt in receipts {
+            self.answer(id, receipt);
+        }
         self.write(id, writes);
         effects
     }
@@ -191,7 +197,9 @@ impl World {
             match *write {
                 Write::Append { bytes, .. } => self.unstage(id, bytes),
                 Write::Stow(pack) => {
-                    self.hosts[id].disk.manifest(pack).into_iter().for_each(|pack| vault.add(pack))
+                    if let Some(pack) = self.hosts[id].disk.manifest(pack) {
+                        vault.add(pack);
+                    }
                 }
                 Write::Put(Record::Page(pack, ref page)) => vault.add_page(pack, page),
                 Write::Put(Record::Volume(number, ref it)) => vault.set_volume(number, Some(it)),

@@ -266,7 +266,9 @@ fn a_term_outlasts_the_nights_of_a_fleet_with_four_nodes_that_never_sleep() -> O
         world.run_until(sol * SOL + SOL / 2)?;
         let known = world.node(all[2]).and_then(|node| node.ledger().terms(panel)?.opened());
         terms.insert(known.ok_or("no term is open")?.id);
-        all[..2].iter().for_each(|&it| world.inject(it, FaultKind::Crash { lasting: SOL / 2 }));
+        for &it in &all[..2] {
+            world.inject(it, FaultKind::Crash { lasting: SOL / 2 });
+        }
     }
     assert_eq!(terms.len(), 1);
     Ok(())
@@ -292,7 +294,9 @@ fn a_spent_pack_counts_as_lost_once_both_its_keepers_are_retired() -> Outcome {
     world.run_until(6 * SOL)?;
     let (pack, [rover]) = (world.audit().packs_of("raw/sol-0/1")[0], world.ids(["rover-1"]));
     let keepers = world.audit().holders(pack).to_vec();
-    keepers.iter().for_each(|&keeper| world.inject(keeper, FaultKind::Destroy));
+    for &keeper in &keepers {
+        world.inject(keeper, FaultKind::Destroy);
+    }
     for node in keepers {
         world.command(rover, Command::Retire(node))?;
     }

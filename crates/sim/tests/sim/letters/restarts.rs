@@ -87,7 +87,9 @@ fn copies_after_restarts(world: &mut Simulation, until: Millis) -> Result<usize,
     let nodes = Vec::from_iter(world.scenario().fleet.ids());
     while world.now() < until {
         world.run_until((world.now() + 1).next_multiple_of(12 * HOUR))?;
-        nodes.iter().for_each(|&node| world.inject(node, RESTART));
+        for &node in &nodes {
+            world.inject(node, RESTART);
+        }
     }
     world.run_for(HOUR)?;
     Ok(nodes.into_iter().filter(|&node| has(world, node, "raw/0")).count())

@@ -35,7 +35,9 @@ fn mission(tasks: &str, blocks: &str, dark: std::ops::Range<u64>) -> Simulation 
             contacts += &format!("{start},{end},{rest}\n");
         };
         for (k, a) in surface.iter().enumerate() {
-            surface[..k].iter().for_each(|b| row([0, 20], &format!("{a},{b},40000000,,")));
+            for b in &surface[..k] {
+                row([0, 20], &format!("{a},{b},40000000,,"));
+            }
         }
         if hour % 4 == 0 {
             row([60, 70], "lander-1,orbiter,2000000,250000,");

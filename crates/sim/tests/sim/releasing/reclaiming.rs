@@ -116,9 +116,13 @@ fn sweep_a_chain(basins: usize, rovers: usize, releases: bool) -> Result<u64, Bo
     let nodes: Vec<_> = world.scenario().fleet.ids().collect();
     let (all_rovers, landers) = nodes.split_at(basins * rovers);
     let (away, mut names) = (all_rovers[all_rovers.len() - 1], Vec::new());
-    landers.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in landers.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     for (&lander, team) in landers.iter().zip(all_rovers.chunks(rovers)) {
-        team.iter().filter(|&&it| it != away).for_each(|&it| world.connect(lander, it, FAST));
+        for &it in team.iter().filter(|&&it| it != away) {
+            world.connect(lander, it, FAST);
+        }
         names.push(format!("old/{}", lander.0));
         world.put_now(lander, &names[names.len() - 1], MB)?;
     }

@@ -129,7 +129,9 @@ fn tasks_that_an_absent_home_holds_are_delivered_on_time() -> Outcome {
         (1..=200).try_for_each(|i| world.put_now(home, &format!("raw/{i}"), MB / 10))?;
         world.wait_for(HOUR, |world| world.audit().was_saved("raw/200"))?;
         world.run_for(5 * SECOND)?;
-        landers.iter().for_each(|&lander| world.cut(home, lander));
+        for &lander in &landers {
+            world.cut(home, lander);
+        }
         if destroyed {
             world.inject(home, FaultKind::Destroy);
         }

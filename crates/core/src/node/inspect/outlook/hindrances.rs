@@ -140,7 +140,11 @@ impl Inspector<'_> {
                     let Some(cell) = subject.cell(before).filter(|it| !it.closed) else { continue };
                     match maker(cell) {
                         Some(maker) => _ = sources.insert(maker),
-                        None => pending.extend(seen.insert(before).then_some(before)),
+                        None => {
+                            if seen.insert(before) {
+                                pending.push(before);
+                            }
+                        }
                     }
                 } else if let Some(other) = self.producer(&name) {
                     sources.extend(self.place_of_result(other));

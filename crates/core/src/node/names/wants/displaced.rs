@@ -196,9 +196,9 @@ impl NamesMut<'_> {
         for (name, position) in self.plans[&task.plan].real_inputs(task.index) {
             if let Ok(place) = self.lookup().input_copy(task.plan, &name) {
                 let stored = self.storage.shelf().pack_at(place);
-                inputs
-                    .packs
-                    .extend(stored.spare.then_some((stored.manifest.id, stored.usage.bytes)));
+                if stored.spare {
+                    inputs.packs.insert(stored.manifest.id, stored.usage.bytes);
+                }
                 continue;
             }
             let name = NameKey::of(&name);
@@ -206,7 +206,9 @@ impl NamesMut<'_> {
                 inputs.lacks_others = true;
                 continue;
             };
-            inputs.packs.extend((!self.is_arriving(pack)).then_some((pack, bytes)));
+            if !self.is_arriving(pack) {
+                inputs.packs.insert(pack, bytes);
+            }
             inputs.displaced.push((name, Reader { task, position }));
         }
         inputs

@@ -86,7 +86,9 @@ impl Missing {
                 break;
             }
         }
-        met.iter().for_each(|name| _ = self.askable.remove(name));
+        for name in &met {
+            self.askable.remove(name);
+        }
         self.window = (turn, after, picked.last().copied());
         picked
     }
@@ -101,7 +103,9 @@ mod tests {
         let task = TaskId { plan: PlanId([0; 8]), index: 0 };
         let mut missing = Missing::default();
         let names: BTreeSet<_> = (0..100).map(|k| NameKey::of(&k.to_string())).collect();
-        names.iter().for_each(|&name| missing.add(name, Reader { task, position: 0 }, None));
+        for &name in &names {
+            missing.add(name, Reader { task, position: 0 }, None);
+        }
         let looks = std::cell::Cell::new(0);
         let wanted = |_, _| looks.replace(looks.get() + 1) < u32::MAX;
         assert_eq!(missing.pick(30, 0, wanted), missing.pick(30, 0, wanted));

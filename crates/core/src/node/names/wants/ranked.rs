@@ -79,7 +79,9 @@ impl NamesMut<'_> {
                 self.cx.push_soon();
             }
         }
-        names.into_iter().for_each(|name| self.request(name, REQUEST_LIFE));
+        for name in names {
+            self.request(name, REQUEST_LIFE);
+        }
         Ok(())
     }
 

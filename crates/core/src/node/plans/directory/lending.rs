@@ -249,7 +249,11 @@ impl<'a> Pass<'a> {
                     || need.beyond(self.need_of(known, block, Amendment::default())) != Need::NONE
             };
             match reads.makers_in(&known.plan, would_gain) {
-                Makers::Exactly(all) => all.into_iter().for_each(|it| self.lend(plan, it, need)),
+                Makers::Exactly(all) => {
+                    for it in all {
+                        self.lend(plan, it, need);
+                    }
+                }
                 Makers::Among(all) => unsure.extend(all.into_iter().map(|tasks| (plan, tasks))),
             }
         }
@@ -264,7 +268,9 @@ impl<'a> Pass<'a> {
             }
             (task, _) => makers.extend(task.map(|task| (task.plan, task.alone()))),
         });
-        makers.into_iter().for_each(|(plan, tasks)| self.lend(plan, tasks, need));
+        for (plan, tasks) in makers {
+            self.lend(plan, tasks, need);
+        }
     }
 
     fn lend(&mut self, plan: PlanId, tasks: Range<u32>, need: Need) {

@@ -57,7 +57,9 @@ impl PlansMut<'_> {
         let Some(known) = self.plans.directory.get_mut(&plan).filter(|_| !bidden.is_empty()) else {
             return;
         };
-        bidden.into_iter().for_each(|index| *known.side_bytes.entry(index).or_default() += bytes);
+        for index in bidden {
+            *known.side_bytes.entry(index).or_default() += bytes;
+        }
         self.review_bids(plan, tasks);
     }
 

@@ -54,7 +54,9 @@ impl StorageMut<'_> {
         for (ticket, start, seqs) in packs.iter().cloned() {
             waiting.entry(ticket).or_default().insert_run(start, seqs);
         }
-        plans.iter().for_each(|&plan| self.cx.sync.take_plan(plan));
+        for &plan in plans {
+            self.cx.sync.take_plan(plan);
+        }
         *inherited = waiting.keys().last().map(|&last| (last, plans.clone()));
     }
 

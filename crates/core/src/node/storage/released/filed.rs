@@ -107,7 +107,9 @@ impl Released {
         for (id, note) in notes {
             let DossierId::Release(id) = id else { continue };
             let Note { rank, prefixes } = postcard::from_bytes(note).expect("it was encoded here");
-            prefixes.iter().for_each(|it| self.filed.prefixes.add(it.as_bytes(), (rank, id)));
+            for it in &prefixes {
+                self.filed.prefixes.add(it.as_bytes(), (rank, id));
+            }
             self.next_rank = self.next_rank.max(rank.saturating_add(1));
         }
         self.filed.prefixes.sort();

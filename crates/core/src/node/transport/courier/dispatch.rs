@@ -66,7 +66,9 @@ impl TransportMut<'_> {
 
     /// No peer can have a pack that has only just been closed.
     pub fn note_new_pack(&mut self, pack: PackId) {
-        self.transport.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
+        for peer in self.transport.peers.values_mut() {
+            peer.courier.lacks(pack);
+        }
     }
 
     pub fn note_sender(&mut self, from: NodeId, pack: PackId) {
@@ -78,14 +80,18 @@ impl TransportMut<'_> {
         if let (Some(peer), Some(earmarks)) =
             (self.transport.peers.get_mut(&to), self.work.earmarks().get(&to))
         {
-            earmarks.packs().for_each(|pack| peer.courier.consider(pack));
+            for pack in earmarks.packs() {
+                peer.courier.consider(pack);
+            }
         }
     }
 
     /// Tells each courier of the changed packs that may concern its peer.
     fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
         let mut packs = newly_wanted;
-        packs.iter().for_each(|&pack| self.transport.shipping.waybills.forget_readers(pack));
+        for &pack in &packs {
+            self.transport.shipping.waybills.forget_readers(pack);
+        }
         packs.append(&mut self.transport.shipping.changed);
         packs.extend(self.transport.shipping.withheld.take_due(self.cx.now));
         packs.sort_unstable();
@@ -205,7 +211,9 @@ impl TransportMut<'_> {
         if may_pass_over {
             self.transport.shipping.sweeps.pass_over(to, &[pack]);
         }
-        holds_until.into_iter().for_each(|until| self.transport.shipping.withheld.add(pack, until));
+        if let Some(until) = holds_until {
+            self.transport.shipping.withheld.add(pack, until);
+        }
         let (Carry { custody, rank }, stored) = (carry?, self.storage.shelf().get(pack)?);
         let cell = PackCell::clone(self.cx.ledger.pack(pack)?);
         let repair = self.goes_before_results(to, stored, &cell);
@@ -234,7 +242,9 @@ impl TransportMut<'_> {
         // A contact that began since the last time has had its sweep, and most end before the next.
         let last = std::mem::replace(&mut self.transport.shipping.renewed_at, self.cx.now);
         let lasting = self.transport.receivers_mut().filter(|(_, peer)| peer.since <= last);
-        lasting.for_each(|(_, peer)| peer.courier.forget(self.cx.now));
+        for (_, peer) in lasting {
+            peer.courier.forget(self.cx.now);
+        }
         self.transport
             .shipping
             .sweeps
@@ -275,7 +285,9 @@ impl TransportMut<'_> {
             // If it has a use for this one after all, it may have for the others too.
             let sweeps = &mut self.transport.shipping.sweeps;
             if lacks && sweeps.is_passed_over(from)(pack) {
-                sweeps.take_passed_over(from).into_iter().for_each(|pack| courier.consider(pack));
+                for pack in sweeps.take_passed_over(from) {
+                    courier.consider(pack);
+                }
             }
             match lacks {
                 true => self.transport.shipping.waybills.remove_holder(pack, from),
@@ -290,11 +302,9 @@ impl TransportMut<'_> {
         if !courier.receipted(from, pack, &outcome, self.cx.now) {
             return false;
         }
-        courier
-            .window
-            .quickest_receipt()
-            .into_iter()
-            .for_each(|it| self.transport.contacts.links.time_receipt(it));
+        if let Some(it) = courier.window.quickest_receipt() {
+            self.transport.contacts.links.time_receipt(it);
+        }
         // Other peers may have been passed over for this one.
         if self.transport.shipping.withheld.until.remove(&pack).is_some()
             || !courier.known_to_have(pack)

@@ -66,7 +66,9 @@ impl Mean {
 
 impl LinkLore {
     pub fn expect(&mut self, me: NodeId, fleet: &Fleet, forecast: &Forecast) {
-        self.neighbours.values_mut().for_each(|neighbour| neighbour.forecast.clear());
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.forecast.clear();
+        }
         self.forecast_bytes = Mean::default();
         for contact in forecast.contacts.iter().filter(|it| it.a == me || it.b == me) {
             let (peer, bps) = match contact.a == me {

@@ -275,7 +275,9 @@ impl Courier {
                 if *fetched || cell.kept_by(peer) {
                     self.room.note_taken(bytes);
                 }
-                self.cached.extend((!cell.kept_by(peer)).then_some((pack, now)));
+                if !cell.kept_by(peer) {
+                    self.cached.insert(pack, now);
+                }
                 Stock::Receipted
             }
             Outcome::NoRoom => {

@@ -143,7 +143,9 @@ mod tests {
     fn samples_get_round_to_every_pack_that_is_passed_over() {
         let packs = Vec::from_iter((0..10).map(|seq| PackId { seq, ..PackId::default() }));
         let (mut sweeps, peer) = (Sweeps::default(), NodeId(1));
-        packs.iter().for_each(|&pack| sweeps.set_pressing(pack, true));
+        for &pack in &packs {
+            sweeps.set_pressing(pack, true);
+        }
         sweeps.pass_over(peer, &packs);
         let lots = [(); 4].map(|()| sweeps.pressing_for(peer, 3));
         assert!(lots.iter().all(|lot| lot.len() == 3));
@@ -157,7 +159,9 @@ mod tests {
     fn pressing_packs_take_no_place_in_a_lot_of_the_backlog() {
         let pack = |seq| PackId { seq, ..PackId::default() };
         let (packs, mut sweeps) = (BTreeSet::from_iter((0..100).map(pack)), Sweeps::default());
-        packs.iter().for_each(|&pack| sweeps.set_pressing(pack, pack.seq % 40 != 30));
+        for &pack in &packs {
+            sweeps.set_pressing(pack, pack.seq % 40 != 30);
+        }
         for _ in 0..2 {
             assert_eq!(sweeps.backlog(NodeId(1), &packs, 3), [pack(30), pack(70)]);
         }

@@ -55,7 +55,9 @@ impl TransportMut<'_> {
         }
         let shipping = &mut self.transport.shipping;
         shipping.sweeps.pass_over(to, &all.to_pass_over);
-        all.withheld.into_iter().for_each(|(pack, until)| shipping.withheld.add(pack, until));
+        for (pack, until) in all.withheld {
+            shipping.withheld.add(pack, until);
+        }
         all.ranked
     }
 
@@ -68,7 +70,9 @@ impl TransportMut<'_> {
             let decision = self.carry(&view, to, pack);
             all.ranked.extend(decision.carry.map(|carry| (carry.rank, pack)));
             all.withheld.extend(decision.holds_until.map(|until| (pack, until)));
-            all.to_pass_over.extend(decision.may_pass_over.then_some(pack));
+            if decision.may_pass_over {
+                all.to_pass_over.push(pack);
+            }
             all.has_surprise |= decision.is_sure && was_passed(pack);
         }
     }

@@ -158,7 +158,9 @@ impl Shipments {
     }
 
     pub fn doubt_all(&mut self) {
-        self.open.values_mut().for_each(|shipment| shipment.is_doubted = true);
+        for shipment in self.open.values_mut() {
+            shipment.is_doubted = true;
+        }
     }
 
     /// The rank and pack of the first in line, and whether the policy should be asked about it again.
@@ -244,7 +246,9 @@ impl Shipments {
                 ended.push(pack);
             }
         }
-        ended.iter().for_each(|&pack| _ = self.remove(pack));
+        for &pack in &ended {
+            self.remove(pack);
+        }
         self.past.retain(|&pack, _| !needless(pack));
         ended
     }

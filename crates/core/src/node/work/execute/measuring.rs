@@ -144,7 +144,9 @@ impl WorkMut<'_> {
         }
         // A peer whose queue has just proved long shares it when it hears who is idle.
         self.cx.pace.status_wanted = true;
-        stale.into_iter().for_each(|(plan, tasks)| self.review_duties(plan, tasks));
+        for (plan, tasks) in stale {
+            self.review_duties(plan, tasks);
+        }
     }
 }
 

@@ -261,8 +261,12 @@ impl WorkMut<'_> {
             return false;
         };
         let is_new = self.work.slots.waiting.reserved.replace(task) != Some(task);
-        clearance.suspend.iter().for_each(|&job| self.work.slots.occupancy.suspend(job));
-        clearance.stop.iter().for_each(|&job| self.stop_for_now(job));
+        for &job in &clearance.suspend {
+            self.work.slots.occupancy.suspend(job);
+        }
+        for &job in &clearance.stop {
+            self.stop_for_now(job);
+        }
         is_new || !clearance.suspend.is_empty() || !clearance.stop.is_empty()
     }
 }
