@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
+use super::ferrying;
 use super::node_set::NodeSet;
 use super::region::{Region, neighbours};
 use super::scope::{Gain, Scope};
@@ -40,6 +41,7 @@ pub struct Interest {
 enum Step {
     HeardOf(NodeId),
     Took(PlanId),
+    Ferries,
     /// It names no more shards, but peers must be told.
     Other,
 }
@@ -88,6 +90,7 @@ impl Interest {
             match *step {
                 Step::HeardOf(node) => _ = gain.around.insert(node),
                 Step::Took(plan) => _ = gain.plans.insert(plan),
+                Step::Ferries => gain.ferries = true,
                 Step::Other => {}
             }
         }
@@ -160,7 +163,10 @@ impl Interest {
                 self.foreign.insert(plan);
                 self.stale = true;
             }
-            ShardKey::Profile(node) => self.stale |= self.is_local(node),
+            ShardKey::Profile(node) => {
+                self.stale |=
+                    self.is_local(node) || self.may_yet_ferry() && !self.rovers.contains(node);
+            }
             _ => {}
         }
     }
@@ -182,6 +188,10 @@ impl Interest {
             || self.carrier.as_ref().is_some_and(|carrier| carrier.region.nodes.contains(node))
     }
 
+    fn may_yet_ferry(&self) -> bool {
+        self.carrier.is_none() && !self.scope.ferries
+    }
+
     fn look_around(&mut self, ledger: &Ledger) {
         // Its own profile remembers the meetings of earlier starts.
         neighbours(ledger, self.me).for_each(|node| self.meet(node));
@@ -192,6 +202,10 @@ impl Interest {
             region.survey(self.me, &local, ledger);
             local = region.nodes.clone();
             local.iter().for_each(|node| self.hear_of(node));
+        }
+        if self.may_yet_ferry() && ferrying::is_called_for(&self.scope, &self.rovers, ledger) {
+            self.scope.ferries = true;
+            self.steps.push(Step::Ferries);
         }
         let concerns = |plan: &PlanId| {
             ledger.header(*plan).is_some_and(|header| {

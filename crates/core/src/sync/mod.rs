@@ -14,6 +14,7 @@
 //! advertised, and [pulled](parts) a little at a time. In a large fleet, a node is sent only what
 //! is in its [scope].
 
+mod ferrying;
 mod interest;
 mod known;
 mod letters;

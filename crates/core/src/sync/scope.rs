@@ -33,6 +33,8 @@ pub struct Scope {
     pub(super) holders: NodeSet,
     /// Only a carrier, which is a lander or an archive, has this.
     pub(super) crossing: Option<Crossing>,
+    /// It is a rover that [ferries](super::ferrying) between carriers.
+    pub(super) ferries: bool,
 }
 
 /// What concerns nodes that are far apart. Every carrier that hears of it takes it, and says so.
@@ -48,18 +50,21 @@ pub struct Crossing {
 pub struct Gain {
     pub(super) around: NodeSet,
     pub(super) plans: BTreeSet<PlanId>,
+    pub(super) ferries: bool,
 }
 
 impl Scope {
     /// The scope as far as it named shards before that gain.
     pub fn before(&self, gain: &Gain) -> Self {
         let around = self.around.iter().filter(|&node| !gain.around.contains(node)).collect();
-        Self { around, plans: &self.plans - &gain.plans, ..self.clone() }
+        let ferries = self.ferries && !gain.ferries;
+        Self { around, plans: &self.plans - &gain.plans, ferries, ..self.clone() }
     }
 
     /// Whether it names shards that the other does not. Of one start's scopes, it is then the later.
     pub fn exceeds(&self, other: &Self) -> bool {
         !self.plans.is_subset(&other.plans)
+            || self.ferries && !other.ferries
             || self.around.iter().any(|it| !other.around.contains(it))
     }
 
@@ -81,7 +86,7 @@ impl Scope {
             Reach::All => true,
             Reach::Followers(plan) => self.plans.contains(&plan),
             Reach::Around(node) => self.around.contains(node),
-            Reach::Carriers => self.crossing.is_some(),
+            Reach::Carriers => self.crossing.is_some() || self.ferries,
             Reach::CarriersAndAround(node) => self.crossing.is_some() || self.around.contains(node),
         }
     }

@@ -4,7 +4,7 @@ use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Reply, Sealing};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::inspect::{Unreadable, flagged_names};
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -234,6 +234,45 @@ fn raw_data_that_clashes_with_a_far_basin_s_is_flagged_at_both_ends() -> Outcome
             assert_eq!(read, Err(Unreadable::Ambiguous), "{name} on {node:?}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_clash_is_flagged_where_only_rovers_link_the_landers() -> Outcome {
+    // The landers' own link may never have been up, and some of the rovers may meet no lander.
+    for (linked_for, between) in [(0, 0), (HOUR, 0), (HOUR, 3)] {
+        let Chain { mut world, landers, rovers } = Chain::with_tasks(&[]);
+        world.run_for(linked_for)?;
+        world.cut(landers[4], landers[5]);
+        let mut bridge = vec![rovers[4]];
+        bridge.extend((0..between).flat_map(|k| world.ids([&format!("rover-2{k}")])));
+        bridge.push(rovers[5]);
+        bridge.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+        world.put_now(rovers[0], "dem", MB)?;
+        world.put_rival(rovers[8], "dem", MB)?;
+        world.run_for(SOL + 4 * HOUR)?;
+        for node in [rovers[0], landers[0], landers[8], rovers[8]] {
+            assert_eq!(read(&world, node, "dem"), Err(Unreadable::Ambiguous), "on {node:?}");
+        }
+        let bystander = world.node(rovers[2]).unwrap();
+        assert!(bystander.ledger().stems(rovers[0]).is_none());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rover_takes_no_stems_while_its_landers_meet_twice_a_sol() -> Outcome {
+    let Chain { mut world, landers, rovers } = Chain::with_tasks(&[]);
+    world.connect(rovers[4], landers[5], FAST);
+    world.put_now(rovers[0], "dem", MB)?;
+    for _ in 0..3 {
+        world.cut(landers[4], landers[5]);
+        world.run_for(SOL / 2)?;
+        world.connect(landers[4], landers[5], FAST);
+        world.run_for(10 * MINUTE)?;
+    }
+    let has_stems = |node| world.node(node).unwrap().ledger().stems(rovers[0]).is_some();
+    assert_eq!([landers[5], rovers[4]].map(has_stems), [true, false]);
     Ok(())
 }
 
