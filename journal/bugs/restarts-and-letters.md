@@ -21,6 +21,7 @@ So an open term still gains such a member, unless that has been known to restart
 Also *dropping* a member that is heard by letter was built and lost. Each side of the link then dropped the other's spares, over 400 times in seeds 12 and 134.
 
 **What is left.** If most first witnesses restart more often than a round trip between any two takes, no term opens.
+[Later seeds](terms-after-a-calm.md) showed a fault in each of the last two changes.
 
 ## Sweeps
 

@@ -5,6 +5,7 @@ use corvid_core::io::Command;
 use corvid_core::ledger::terms::TermId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
+use corvid_sim::swarm::Case;
 use corvid_sim::{Options, Script, Simulation};
 
 use crate::first_witnesses::advised;
@@ -320,4 +321,25 @@ fn the_standing_panel_is_kept_up_though_a_witness_is_retired_before_its_first_te
     world.connect_all(&all, FAST);
     assert!(accepts(&mut world, home, 1, 3 * HOUR));
     Ok(())
+}
+
+fn run_seed(seed: u64) {
+    if let Err(failure) = Case::new(seed).run() {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+fn nodes_agree_whose_turn_it_is_though_only_some_heard_of_a_member_by_letter() {
+    run_seed(3_001_100_003);
+}
+
+#[test]
+fn a_witness_whose_news_is_always_old_is_not_seated_and_dropped_by_turns() {
+    run_seed(3_001_100_542);
+}
+
+#[test]
+fn a_node_that_restarts_and_is_heard_by_letter_replaces_a_destroyed_member() {
+    run_seed(3_001_100_765);
 }

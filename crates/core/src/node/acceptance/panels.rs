@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::following::Circle;
-use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting};
+use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting, is_turn_over};
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::cards::next_revision;
@@ -350,7 +350,7 @@ impl AcceptanceMut<'_> {
         };
         let seats = || attendance.choose_seats(terms, &choosing);
         let is_called_for = match (&panel.candidacy, terms.highest()) {
-            (Some(_), _) if attendance.is_turn_over(terms) && !may_convene => false,
+            (Some(_), _) if is_turn_over(terms) && !may_convene => false,
             (Some((candidacy, _)), _) => {
                 !attendance.can_open(terms, candidacy) && attendance.can_settle(terms)
                     || attendance.has_asked_wrong_starts(terms, candidacy)

@@ -20,7 +20,7 @@ const LEAST_NOTES: usize = 2;
 pub const ORDINARY_GAP: Millis = 2 * HOUR;
 /// The same where links are steady.
 const STEADY_GAP: Millis = MINUTE;
-/// By letter, a node leaves the proposing to the next after so many attempts.
+/// A node leaves the proposing to the next after so many attempts.
 const ATTEMPTS_A_TURN: u32 = 4;
 
 /// The latest news of a node.
@@ -67,6 +67,13 @@ pub struct Choosing<'a> {
     pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
     /// Whether one cut is likely to part both nodes from this one.
     pub share_fate: &'a dyn Fn(NodeId, NodeId) -> bool,
+}
+
+/// Whether the last proposer has had its turn. It may restart before the answers can come, or be
+/// so far from the others that they do. Only the terms decide this: two nodes that judged it
+/// differently would each wait for the other.
+pub fn is_turn_over(terms: &Terms) -> bool {
+    !terms.proposed.is_empty() && terms.attempts().is_multiple_of(ATTEMPTS_A_TURN)
 }
 
 /// One member's view of a panel's parties and witnesses.
@@ -162,20 +169,11 @@ impl Attendance {
         term.seats.iter().any(|seat| self.present(seat.node).is_some_and(|start| start != *seat))
     }
 
-    /// Whether the last proposer has had its turn. It may restart before the answers can come, or be
-    /// so far from the others that they do.
-    pub fn is_turn_over(&self, terms: &Terms) -> bool {
-        let is_mailed = |node| self.nodes.get(&node).is_some_and(|seen| seen.is_mailed);
-        !terms.proposed.is_empty()
-            && terms.attempts().is_multiple_of(ATTEMPTS_A_TURN)
-            && terms.parties().into_iter().any(is_mailed)
-    }
-
     /// The order in which nodes see to the terms. Whoever made a proposal sees it through, for a turn.
     fn line(&self, terms: &Terms) -> Vec<NodeId> {
         let (mut voters, proposer) =
             (terms.voters(), terms.proposed.last().map(|it| it.proposer.node));
-        if self.is_turn_over(terms) {
+        if is_turn_over(terms) {
             voters.sort_by_key(|&node| (Some(node) <= proposer, node));
             return voters.into_iter().chain(proposer).collect();
         } else if terms.highest().is_none() {
@@ -230,9 +228,17 @@ impl Attendance {
             let is_home = choosing.homes.contains(node);
             (!is_witness(*node), !is_home, seen.role != Role::Lander, !voters.contains(node))
         });
+        // News by letter can be old whenever it comes. A node that joined on news which is about to
+        // be too old would be dropped again before the next.
+        let would_stay = |node, seen: &Sighting| {
+            let is_fading = seen.is_mailed && seen.silence + ORDINARY_GAP / 2 > self.patience;
+            self.is_present(seen) && (!is_fading || voters.contains(&node))
+        };
         // A planner who names few witnesses may want them to accept by themselves.
         let are_few = terms.witnesses.len() < LEAST_MEMBERS && !choosing.has_outgrown;
-        let are_all_here = witnesses.iter().all(|&node| self.present(node).is_some());
+        let are_all_here = witnesses
+            .iter()
+            .all(|node| self.nodes.get(node).is_some_and(|it| would_stay(*node, it)));
         let size = match (choosing.circle, witnesses.len()) {
             (Some(circle), _) => circle.size,
             (_, few) if are_few && are_all_here => few,
@@ -251,13 +257,13 @@ impl Attendance {
         let all =
             || all().filter(|(node, it)| !(spares_sleepers && it.sleeps) || is_witness(*node));
         // Older news may be the last of a node that was dropped because it was destroyed.
+        let is_fresh = |seen: &Sighting| seen.is_linked || seen.silence < choosing.term_age;
         let is_eligible = |&&(node, seen): &&(NodeId, Sighting)| {
-            let is_fresh = seen.is_linked || seen.silence < choosing.term_age;
             // Even a term that never opens must be ended by its members, each within one start. That
             // may never happen if a round trip takes hours, and they restart.
             let is_steady = terms.opened().is_some() && !choosing.restless.contains(&node);
             let is_safe = is_witness(node) || !seen.is_mailed || is_steady;
-            self.is_present(&seen) && (is_fresh && is_safe || voters.contains(&node))
+            would_stay(node, &seen) && (is_fresh(&seen) && is_safe || voters.contains(&node))
         };
         let mut members: Vec<StartId> = Vec::new();
         let is_new = |members: &[StartId], node| members.iter().all(|start| start.node != node);
@@ -278,7 +284,16 @@ impl Attendance {
             let absent = absent.filter(|(node, it)| it.start.is_some() || is_witness(*node));
             let likeliest =
                 absent.min_by_key(|(node, it)| (!voters.contains(node), it.is_mailed, it.silence));
-            let Some(&(node, seen)) = likeliest else { break };
+            let Some(likeliest) = likeliest else { break };
+            // Even a node that restarts, and is heard by letter, is of more use than one that is gone.
+            let is_stand_in = |&&(node, seen): &&(NodeId, Sighting)| {
+                is_new(&members, node)
+                    && self.is_present(&seen)
+                    && is_fresh(&seen)
+                    && !seen.is_overdue
+            };
+            let stand_in = if likeliest.1.is_overdue { all().find(is_stand_in) } else { None };
+            let &(node, seen) = stand_in.unwrap_or(likeliest);
             members.push(seen.start.unwrap_or(Sighting::unknown_start(node)));
         }
         members
