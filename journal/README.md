@@ -166,6 +166,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`why` listed pins on retired nodes](bugs/why-lists-retired-pins.md)
 - [A bad sector under `FORMAT` or `commits` stopped a node](bugs/bad-sector-under-format-stops-node.md)
 - [A bad sector under a last copy blocked its task and a repeated put for good](bugs/bad-sector-blocks-rerun-and-put.md)
+- [A clash went unflagged where only rovers link a large fleet's landers](bugs/clash-across-rovers-in-a-large-fleet.md)
 - [A closed pipe turned a failure into exit 0](bugs/closed-pipe-turns-failure-into-0.md)
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
@@ -179,6 +180,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A finished plan's outlook put late tasks in the wrong priority (W5)](bugs/w5-late-count-spread-evenly.md)
 - [A fleet file that was copied to one node reached all](bugs/copy-to-one-node-reaches-all.md)
 - [A full host fetched inputs for ever, and ran nothing](bugs/inputs-drive-each-other-out.md)
+- [A home that forgot its takeover never announced its stowed results](bugs/rolled-back-heir-announces-nothing-stowed.md)
 - [A lander deleted pinned data for transfers that had yet to come](bugs/room-for-transfers-that-never-come.md)
 - [A lander that was met once is no way up](bugs/lapsed-links-are-no-way-up.md)
 - [A last copy waited 29 hours for a lander (K13)](bugs/k13-a-last-copy-waited-for-a-lander.md)
@@ -288,6 +290,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [folder-output-full-disk-fails-task](bugs/folder-output-full-disk-fails-task.md)
 - [fortran-open-of-stdout-fails](bugs/fortran-open-of-stdout-fails.md)
 - [founders-cannot-accept-alone](bugs/founders-cannot-accept-alone.md)
+- [Four reasons for "no sound term after the calm"](bugs/terms-after-a-calm.md)
 - [Full landers could not let go of released data](bugs/full-landers-deadlock-releases.md)
 - [full-disk-cuts-accepted-output](bugs/full-disk-cuts-accepted-output.md)
 - [full-file-system-keeps-stowed-cache](bugs/full-file-system-keeps-stowed-cache.md)

@@ -1,7 +1,8 @@
 //! Another node takes over a plan whose home is gone, and only then.
 
+use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
-use corvid_core::io::Command;
+use corvid_core::io::{Command, Notice};
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
@@ -259,6 +260,31 @@ fn a_home_that_crashes_as_it_takes_over_still_announces_what_it_had_stowed() -> 
         assert!(!world.disk(heir).records().any(|it| matches!(it, Record::NewHome(_))));
         audited(world);
     }
+    Ok(())
+}
+
+#[test]
+fn a_home_whose_old_disk_lacks_its_takeover_still_announces_what_it_had_stowed() -> Outcome {
+    let plan = "[[tasks]]\nname = 'mesh'\nkind = 'work'\ninputs = ['raw']\nruntime = '10s'\n\
+                output_size = '7 MB'\ndeadline = '1 sol'\nnear = 'lander-2'";
+    let mut world = Script::new().rovers(3, "64 GB").landers(3).submit("lander-1", plan).start();
+    let [first, heir] = world.ids(["lander-1", "lander-2"]);
+    world.connect_all(&nodes(&world), FAST);
+    world.put_now(heir, "raw", MB)?;
+    world.run_for(5 * HOUR)?;
+    assert!(world.disk(heir).stowed_packs().any(|pack| pack.label.is_results()));
+    world.keep_disk(heir);
+    world.run_for(MINUTE)?;
+    world.command(heir, Command::TakeOver(world.plan_id(0).unwrap()))?;
+    world.run_for(HOUR - MINUTE)?;
+    world.inject(heir, FaultKind::Rollback { lasting: MINUTE, age: HOUR });
+    world.take_evidence();
+    world.run_for(HOUR)?;
+    assert_eq!(homes(&world, heir), [heir, first]);
+    let announces =
+        |(_, node, it)| node == heir && matches!(it, Evidence::Told(Notice::Final { .. }));
+    assert!(world.take_evidence().into_iter().any(announces));
+    audited(world);
     Ok(())
 }
 

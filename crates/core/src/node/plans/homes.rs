@@ -256,9 +256,6 @@ impl PlansMut<'_> {
         };
         let header = Header { homes: smallvec![self.cx.me], ..Header::clone(header) };
         self.cx.ledger.add(ShardKey::Header(plan), Shard::Header(Shared::new(header)));
-        self.cx.sync.take_plan(plan);
-        self.cx.write(Write::Put(Record::NewHome(plan)));
-        self.announce_as_new_home(plan);
         self.homes_joined(plan, &[self.cx.me]);
     }
 
@@ -298,6 +295,12 @@ impl PlansMut<'_> {
     }
 
     fn homes_joined(&mut self, plan: PlanId, joined: &[NodeId]) {
+        // A node on an old disk hears of its own takeover from others.
+        if joined.contains(&self.cx.me) {
+            self.cx.sync.take_plan(plan);
+            self.cx.write(Write::Put(Record::NewHome(plan)));
+            self.announce_as_new_home(plan);
+        }
         if !joined.is_empty() {
             self.cx.signal(Signal::HomesJoined(plan, joined.into()));
         }
