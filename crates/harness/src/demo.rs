@@ -98,9 +98,13 @@ impl Demo {
                 Ok(tasks.await?.filter(|_| holds))
             })
             .await?;
-            let library = survey::library().0;
-            ask(node, async |client| client.fetch(vec![library.clone()]).await).await?;
-            read(node, &library).await?;
+            // It fetches that by itself, a round trip after its tokens.
+            let query = DatasetsQuery { prefix: survey::library().0, ..DatasetsQuery::default() };
+            until(node, "fetch the library", async || {
+                let here = ask(node, async |client| client.datasets(&query).await).await?;
+                Ok(here.answer.rows.into_iter().next())
+            })
+            .await?;
         }
         self.say("Each rover now has the mineral library, and the run tokens for its pictures.");
         Ok(())

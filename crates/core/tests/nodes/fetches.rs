@@ -4,7 +4,7 @@ use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
 use corvid_core::needs::Needs;
 use corvid_core::plan::{BlockDef, PlanDef};
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 
 use crate::bench::Bench;
 use crate::{block, plan};
@@ -147,4 +147,22 @@ fn a_pin_is_met_though_its_page_has_grown_and_its_node_has_not_heard_of_that() {
     bench.restart(0, bench.hosts[0].disk.clone());
     stay_linked(&mut bench, 5);
     assert!(has_all(&bench, &names));
+}
+
+#[test]
+fn a_rover_fetches_what_its_tasks_share_before_it_has_their_lead_inputs() {
+    let mut bench = Bench::new();
+    bench.link_among(0..2);
+    bench.put(0, "library", "spectra");
+    let tasks = block("t", 2, &["raw/node-5/{i}", "library"], false);
+    bench.submit(0, &plan(0..4, vec![tasks]));
+    bench.run_until(|it| it.now >= 10 * MINUTE);
+    bench.link(0, 5);
+    for _ in 0..9 {
+        bench.drain();
+        bench.wait(10 * SECOND);
+    }
+    bench.cut(0, 5);
+    bench.put(5, "raw/node-5/1", "one");
+    assert!(bench.run_until(|it| !it.hosts[5].jobs.is_empty()), "it lacks the library");
 }

@@ -103,6 +103,15 @@ impl Agenda {
         self.count
     }
 
+    pub fn plans(&self) -> impl Iterator<Item = PlanId> {
+        let end = TaskId { plan: PlanId([u8::MAX; 8]), index: u32::MAX };
+        let first = self.duties.first_range_value().map(|(tasks, _)| tasks.start.plan);
+        std::iter::successors(first, move |&plan| {
+            let mut later = self.duties.overlapping(TaskId { plan, index: u32::MAX }..end);
+            later.next().map(|(tasks, _)| tasks.start.plan)
+        })
+    }
+
     pub fn within(&self, plan: PlanId, tasks: Range<u32>) -> impl Iterator<Item = (TaskId, Duty)> {
         self.duties.overlapping(TaskId::range(plan, tasks.clone())).flat_map(
             move |(range, &duty)| {

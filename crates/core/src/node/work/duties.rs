@@ -143,7 +143,14 @@ impl WorkMut<'_> {
         self.work.agenda.arrears = arrears;
         self.work.ratings.wanted.extend(unrated);
         let has_chains = known.has_chains;
-        if updates.iter().any(|(_, duty)| duty.is_some_and(|duty| duty.state == State::Short)) {
+        // A task that has come to wait for its lead input has its shared inputs fetched meanwhile.
+        let lacks_input = |&(task, duty): &(TaskId, Option<Duty>)| match duty.map(|it| it.state) {
+            Some(State::Waiting) => {
+                self.work.agenda.get(task).is_none() && known.plan.block(task.index).input_count > 1
+            }
+            state => state == Some(State::Short),
+        };
+        if updates.iter().any(lacks_input) {
             self.cx.signal(Signal::DatasetLacking);
         }
         for (task, duty) in updates {
