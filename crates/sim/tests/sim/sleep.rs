@@ -3,7 +3,7 @@
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
 use corvid_core::node::inspect::Wait;
-use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -258,6 +258,23 @@ fn a_spent_budget_stops_a_run_that_bears_no_pause_and_keeps_checkpoints() -> Out
     assert_eq!(wait_of(&world, 0), Wait::Budget);
     assert!(world.wait_for(140 * MINUTE, |world| finals(world) == 1)?);
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_peer_hears_at_once_that_a_spent_budget_has_halted_a_run() -> Outcome {
+    for kind in ["long", "brittle-long"] {
+        let mut world = basin("slot_hours = 1.01", &tasks(1, kind, "3h", TIED));
+        world.run_until(HOUR)?;
+        let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+        let runs = |world: &Simulation, node| world.node(node).unwrap().inspect(0).is_running(task);
+        assert!(runs(&world, HOME));
+        while runs(&world, ROVER) {
+            world.run_for(SECOND)?;
+        }
+        world.run_for(SECOND)?;
+        assert!(!runs(&world, HOME), "{kind}");
+    }
     Ok(())
 }
 

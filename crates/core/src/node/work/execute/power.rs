@@ -197,6 +197,7 @@ impl WorkMut<'_> {
             };
             if is_halted {
                 lasting -= self.work.slots.occupancy.cores(id);
+                self.cx.pace.status_wanted = true;
             }
         }
     }
