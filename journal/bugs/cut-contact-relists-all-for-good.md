@@ -12,4 +12,6 @@
 
 **Test.** `a_cut_contact_does_not_make_the_next_list_outlast_a_contact` in crates/core/src/sync/tests.rs. Before the fix its contact took 4.2 MB.
 
-**Cost.** By reading, the first bug comes back where the shards beyond those 16,000 fill a contact.
+**Cost.** The first bug comes back where the shards beyond those 16,000 fill a contact. That is a known issue, and `nor_if_it_brought_more_shards_than_a_list_holds` shows it.
+One long contact brings a node 16,000 small shards and 200 large ones. In each of twelve brief contacts it then sends the large ones back, and its own news never crosses.
+With 15,000 small shards the news does cross. One contact that is long enough to finish the exchange ends the jam.

@@ -16,4 +16,8 @@ lone rover must run its repeats. So witnesses also hold back their votes until t
 
 **Test.** `a_wrong_wall_clock_gets_no_repeat_accepted_before_it_begins` in crates/sim/tests/sim/standing/timing.rs.
 
+**A report that did not reproduce.** In one recorded run, a rover ran a repeat an hour early while its wall clock was a day slow and a lander's a day fast.
+`a_slow_rover_runs_no_repeat_early_for_meeting_a_fast_lander` plays that with random links, restarts and pauses, and with either lander as the fast one. The rover ran
+nothing early in 300 seeds, of which the test keeps eight. By reading, it would follow the fast clock only if a second one agreed. It was not tried again on real nodes.
+
 **Cost.** A node that was off for hours begins a new repeat only when it meets another, or after 30 minutes.

@@ -18,7 +18,9 @@ Nothing is deleted, skipped or voted on for it. Readers count as stuck, as do th
 
 **Cost.** One shard for each such pack, with its names, on every node and for good. A fleet without a loss sends nothing.
 
-**What is left.** Names that went with a destroyed rover, or with both keepers at once, are sought by nobody. `why` says that they are lost unless a copy turns up, and `wait` goes on.
+**What is left.** Names that went with a destroyed rover, or with both keepers at once, are sought by nobody. `why` says that they are lost unless a copy turns up, on a node that once had them, and `wait` goes on.
+That is a known issue, and `the_reader_of_a_frame_that_went_with_a_retired_rover_is_stuck` shows it. The fleet counts the pack as lost, but names travel only with their packs. So no
+node can tell the frame from one that has yet to be put, and mending that would take every unsaved name into the ledger.
 
 **Also found.** The console asked for stuck tasks only if the plan itself had a failure, so it showed a task behind another plan's as waiting.
 

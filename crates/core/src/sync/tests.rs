@@ -344,6 +344,25 @@ fn brief_contacts_do_not_go_on_returning_what_a_long_one_brought() {
     }
 }
 
+/// A known issue: only 16,000 shards are listed again, and the rest are sent back in every contact.
+#[test]
+#[should_panic(expected = "the news of node 1 is stuck")]
+fn nor_if_it_brought_more_shards_than_a_list_holds() {
+    let mut world = World::new();
+    world.meet_and_count_listings();
+    world.change(0, |ledger| {
+        let accepted = TaskCell::acceptance(run(0, 0));
+        ledger.add_to_tasks(PlanId([1; 8]), 0..16_000 * BATCH_TASKS, accepted);
+    });
+    world.scatter(0, 0..200);
+    world.link(0, 1);
+    world.settle();
+    world.cut(0, 1);
+    world.scatter(1, 400..600);
+    (0..12).for_each(|_| world.meet_briefly());
+    assert!(world.digests(0) == world.digests(1), "the news of node 1 is stuck");
+}
+
 #[test]
 fn brief_contacts_do_not_go_on_returning_what_a_scope_gained() {
     for (giver, teller) in [(0, 1), (1, 0)] {
@@ -599,6 +618,19 @@ fn nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know(
     for plans in [10_000, 300_000] {
         assert!(bytes_until_agreed(0..2, plans) < two_seconds, "{plans} plans");
     }
+}
+
+/// A known issue: only a near link narrows the first list.
+#[test]
+#[should_panic(expected = "the list outlasts a contact")]
+fn so_do_nodes_on_a_far_link() {
+    let mut world = knowing_plans(0..2, 300_000);
+    world.link(0, 1);
+    for (node, peer) in [(0, 1), (1, 0)] {
+        world.replicas[node].sync.note_far(NodeId(peer));
+    }
+    world.settle();
+    assert!(world.sent_bytes < 90 * 250_000 / 8, "the list outlasts a contact");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A task whose raw input is lost is stuck, on every node and in every plan.
 
-use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Event, Sealing};
 use corvid_core::plan::{BlockDef, PlanDef};
 
@@ -87,4 +87,23 @@ fn nothing_is_lost_while_an_absent_node_may_have_it() {
         pass(&mut bench, 2);
         assert_stuck(&bench, plans, !has_crossed);
     }
+}
+
+/// A known issue: only a node that loses a pack itself seeks its names.
+#[test]
+#[should_panic(expected = "its reader still counts as on its way")]
+fn the_reader_of_a_frame_that_went_with_a_retired_rover_is_stuck() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.command(ROVER, Command::Flush).unwrap();
+    bench.messages_of_a_meeting(ROVER, 0);
+    bench.cut(ROVER, 0);
+    let plan = bench.submit(0, &plan(WITNESSES, vec![block("t", 1, &["raw/1"], false)]));
+    bench.command(0, Command::Retire(NodeId(ROVER as u16))).unwrap();
+    bench.link_among(0..ROVER);
+    bench.run_until(|_| false);
+    let view = bench.hosts[0].node.inspect(bench.now);
+    assert_eq!(view.lost_packs(), [(NodeId(ROVER as u16), 1)].into());
+    let stuck = view.with_suppliers(view.plan_state(plan).unwrap()).stuck_tasks();
+    assert!(stuck == [0], "its reader still counts as on its way");
 }

@@ -3,6 +3,7 @@
 use corvid_core::ids::{NameKey, NodeId, TaskId};
 use corvid_core::io::{Command, Event, Order, Sealing};
 use corvid_core::plan::Values;
+use corvid_core::record::RecordKey;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 
 use crate::bench::{Bench, Disk, NODES};
@@ -455,4 +456,24 @@ fn a_full_lander_does_not_swap_released_packs_with_a_rover_for_ever() {
     let tokens = bench.hosts[2].node.tokens();
     run(&mut bench);
     assert!(bench.hosts[2].node.tokens() == tokens, "packs still move");
+}
+
+#[test]
+fn the_part_of_a_released_pack_that_had_arrived_goes_within_a_silence() {
+    let mut bench = Bench::new();
+    bench.put(AWAY, "raw/1", "one");
+    bench.command(AWAY, Command::Flush).unwrap();
+    bench.messages_of_a_meeting(AWAY, 4);
+    bench.cut(AWAY, 4);
+    let has_part =
+        |bench: &Bench| bench.hosts[4].disk.keys().any(|key| matches!(key, RecordKey::Partial(_)));
+    bench.link(AWAY, 0);
+    bench.link(0, 1);
+    pass(&mut bench, HOUR);
+    release(&mut bench, "raw/1");
+    pass(&mut bench, HOUR);
+    bench.link_all();
+    assert!(bench.run_until(|it| copies(it, "raw/1") == 0));
+    assert!(has_part(&bench));
+    assert!(bench.run_until(|it| !has_part(it)));
 }

@@ -7,6 +7,9 @@ use corvid_core::io::{Command, Order, Refusal};
 use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use super::set_cut;
 use crate::{FAST, Outcome, audited};
@@ -106,6 +109,40 @@ fn a_wrong_wall_clock_gets_no_repeat_accepted_before_it_begins() -> Outcome {
         assert!(!meets_one || world.audit().runners("beat/1/1").is_empty());
         world.run_until(SOL + HOUR)?;
         assert!(world.audit().is_final("beat/1/1"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_rover_runs_no_repeat_early_for_meeting_a_fast_lander() -> Outcome {
+    let plan = "repeat = { every = '6h', variable = 'n' }\n[[tasks]]\nname = 'beat/{n}'\nkind = 'work'\n\
+                runtime = '10s'\noutput_size = '1 kB'\ndeadline = '1h'\nnodes = ['rover-1']";
+    for seed in 0..8 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut world =
+            Script::new().rovers(3, "64 GB").landers(2).submit("lander-1", plan).start();
+        let all = Vec::from_iter(world.scenario().fleet.ids());
+        world.connect_all(&all, FAST);
+        world.run_for(2 * MINUTE)?;
+        let [slow, fast] = world.ids(["rover-1", ["lander-1", "lander-2"][seed as usize % 2]]);
+        for (node, by_ms) in [(slow, -(SOL as i64)), (fast, SOL as i64)] {
+            world.inject(node, FaultKind::ClockJump { by_ms });
+            world.inject(node, FaultKind::Crash { lasting: MINUTE });
+        }
+        while world.now() < 6 * HOUR - 10 * MINUTE {
+            let [a, b] = all.choose_multiple_array(&mut rng).unwrap();
+            match rng.random_range(0..10) {
+                0 => world.inject(a, FaultKind::Crash { lasting: MINUTE }),
+                1 => world.inject(a, FaultKind::Pause { lasting: 40 * MINUTE }),
+                2..5 => world.connect(a, b, FAST),
+                _ => world.cut(a, b),
+            }
+            world.run_for(3 * MINUTE)?;
+        }
+        assert!(world.audit().runners("beat/1").is_empty(), "seed {seed}");
+        world.connect_all(&all, FAST);
+        world.run_until(8 * HOUR)?;
+        assert_eq!(world.audit().runners("beat/1")[..1], [slow], "seed {seed}");
     }
     Ok(())
 }
