@@ -194,7 +194,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A pack that was closed on a full disk never got its backup](bugs/full-disk-drops-backup-for-good.md)
 - [A passing read error deleted the only copy](bugs/read-error-deletes-only-copy.md)
+- [A peer said that a halted run was running](bugs/halted-run-reads-as-running.md)
 - [A pinned last copy was evicted](bugs/pinned-last-copy-evicted.md)
+- [A plan came without its tokens](bugs/plan-without-tokens.md)
 - [A plan that named two retired witnesses was taken, and never accepted](bugs/retired-witnesses-block-plan.md)
 - [A power cut during `get` left empty files at their names](bugs/power-cut-empties-fetched-files.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
@@ -212,6 +214,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restore revives released data](bugs/restore-revives-released-data.md)
 - [A retry waited for a node that would never run it](bugs/retry-waits-for-node-that-never-runs-it.md)
 - [A retry was confirmed for repeats that are never made](bugs/retry-of-past-repeats.md)
+- [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
 - [A second `get` was blocked by the first one's file](bugs/second-get-blocked-by-own-file.md)
 - [A second copy waited after its receiver was full for a moment](bugs/second-copy-waits-after-a-full-moment.md)
 - [A short gather passed for whole if it was released before its verdict](bugs/short-gather-released-before-its-verdict.md)
@@ -477,6 +480,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Two loops of full nodes](bugs/loops-of-full-nodes.md)
 - [two-releases-hide-twin-mismatch](bugs/two-releases-hide-twin-mismatch.md)
 - [two-wrong-walls-stop-acceptance](bugs/two-wrong-walls-stop-acceptance.md)
+- [Under 1 MB was left after everything had been released](bugs/bytes-left-after-a-release.md)
 - [unheard-old-pin-lost-in-upgrade](bugs/unheard-old-pin-lost-in-upgrade.md)
 - [unnamed-scratch-escapes-limit](bugs/unnamed-scratch-escapes-limit.md)
 - [unpin-overtakes-pin](bugs/unpin-overtakes-pin.md)

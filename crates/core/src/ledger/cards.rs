@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Shard;
+use super::clocks::Lease;
 use super::runs::{Lattice, Shared, join_sorted};
 use crate::figures::{Figure, Figures};
 use crate::ids::{NameKey, NodeId};
@@ -20,6 +21,8 @@ pub struct Header {
     pub submitted: Millis,
     /// Where its results go: the nodes where it was submitted, and those that took it over.
     pub homes: SmallVec<[NodeId; 2]>,
+    /// For each start that minted its tokens, the last of their leases. Disk format 1.5 had none.
+    pub leases: SmallVec<[Lease; 1]>,
 }
 
 impl Lattice for Header {
@@ -30,6 +33,7 @@ impl Lattice for Header {
         } else if !other.homes.is_empty() {
             self.submitted = self.submitted.min(other.submitted);
             join_sorted(&mut self.homes, &other.homes, |home| *home, |_, _| ());
+            join_sorted(&mut self.leases, &other.leases, |it| it.clock, |a, b| *a = *b.max(a));
         }
     }
 }

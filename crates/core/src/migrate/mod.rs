@@ -166,8 +166,8 @@ fn value(old: frozen::Shard) -> Option<Shard> {
     Some(match old {
         Old::Panel(_) | Old::Pins(_) | Old::PinPage(_) => return None,
         Old::Header(frozen::Header { name, witnesses, tasks, parts: _, submitted, homes }) => {
-            let homes = homes.into();
-            Shard::Header(Shared::new(Header { name, witnesses, tasks, submitted, homes }))
+            let (homes, leases) = (homes.into(), Default::default());
+            Shard::Header(Shared::new(Header { name, witnesses, tasks, submitted, homes, leases }))
         }
         Old::Tasks(runs) => Shard::Tasks(Arc::new(tasks::runs(runs))),
         Old::Packs(runs) => Shard::Packs(Arc::new(runs)),

@@ -35,6 +35,7 @@ impl Node {
             self.acceptance_mut().ask_for_prints();
             self.acceptance_mut().review_doubts();
         }
+        self.plans_mut().presume_lacked_tokens();
         self.work_mut().claim_orphans();
         self.acceptance_mut().review_dead_ends();
         self.storage_mut().tidy();

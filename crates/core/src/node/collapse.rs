@@ -97,6 +97,7 @@ impl Node {
             _ => None,
         });
         let cells = batches.flat_map(|runs| runs.iter());
-        cells.flat_map(|(_, cell)| &cell.leases).map(|lease| lease.clock).collect()
+        let clocks = cells.flat_map(|(_, cell)| &cell.leases).map(|lease| lease.clock);
+        clocks.chain(self.plans.clocks_of_lacked_tokens()).collect()
     }
 }

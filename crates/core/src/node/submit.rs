@@ -114,6 +114,7 @@ impl Node {
             tasks,
             submitted: plan.def().begins(now),
             homes: smallvec![home],
+            leases: smallvec![],
         };
         if let Some(revision) = plan.def().revision() {
             for (old, tasks) in &revision.replaces {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use corvid_core::Node;
 use corvid_core::fleet::{Fleet, Kind, NodeSpec, Role};
 use corvid_core::ids::{Hash, NodeId, PackId, PlanId, RunId, StartId, TaskId};
-use corvid_core::io::{Boot, Command, Effect, Event, Job, Notice, Refusal, Reply, Staged, Write};
+use corvid_core::io::{
+    Boot, Command, Effect, Event, Job, Limits, Notice, Refusal, Reply, Staged, Write,
+};
 use corvid_core::pack::Blob;
 use corvid_core::plan::PlanDef;
 use corvid_core::record::{Record, RecordKey};
@@ -54,6 +56,8 @@ pub struct Bench {
     pub slow_jobs: bool,
     /// The nodes whose runs are unsure.
     pub unsure: BTreeSet<usize>,
+    /// For the nodes that start from now on.
+    pub limits: Limits,
     starts: u8,
 }
 
@@ -101,6 +105,7 @@ impl Bench {
             finals,
             slow_jobs,
             unsure,
+            limits: Limits::REAL,
             starts: 0,
         };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();
@@ -140,7 +145,7 @@ impl Bench {
             wall,
             data_scale: 1,
             vault: Arc::new(corvid_core::vault::NoVault),
-            limits: Default::default(),
+            limits: self.limits,
         };
         let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
         Node::start(boot, policy, disk.values().cloned().collect())

@@ -1,5 +1,7 @@
 //! One plan in two encodings, as two versions of the program can give it.
 
+mod tokenless;
+
 use std::time::Instant;
 
 use corvid_core::ids::{Hash, NodeId, PlanId};
@@ -29,12 +31,16 @@ fn encodings(bench: &Bench) -> [Vec<u8>; 2] {
     [table.to_bytes(), rows().to_bytes()]
 }
 
+fn defines_a_plan(record: &Record) -> bool {
+    matches!(record, Record::Shard(_, Shard::Part(_) | Shard::Header(_)))
+}
+
 /// Submits the plan, and restarts the node on what disk format 1.2 would hold of these parts.
 fn submit_of_old(bench: &mut Bench, node: usize, parts: &[&[u8]]) -> PlanId {
     let id = bench.submit(node, &rows());
     let mut disk = bench.hosts[node].disk.clone();
-    disk.retain(|_, record| !matches!(record, Record::Shard(_, Shard::Part(_) | Shard::Header(_))));
-    let Header { name, witnesses, tasks, submitted, homes } =
+    disk.retain(|_, record| !defines_a_plan(record));
+    let Header { name, witnesses, tasks, submitted, homes, .. } =
         Header::clone(bench.hosts[node].node.ledger().header(id).unwrap());
     let (count, homes) = (parts.len() as u32, homes.to_vec());
     let header = frozen::Header { name, witnesses, tasks, parts: count, submitted, homes };

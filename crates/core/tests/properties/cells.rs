@@ -151,7 +151,8 @@ fn round() -> impl Strategy<Value = Round> {
 }
 
 fn header() -> impl Strategy<Value = Header> {
-    (0..3u64, node()).prop_map(|(submitted, home)| Header {
+    (0..3u64, node(), option::of(lease())).prop_map(|(submitted, home, lease)| Header {
+        leases: lease.into_iter().collect(),
         name: "plan".into(),
         submitted,
         homes: smallvec![home],

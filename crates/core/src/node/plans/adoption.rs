@@ -25,11 +25,11 @@ const LOOKUP_COST: u64 = 2;
 impl PlansMut<'_> {
     /// Files a new plan, mints its tokens and takes it up.
     pub fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
-        let header = Shared::new(header);
         self.cx.ledger.add_definition(id, bytes);
-        self.cx.ledger.add(ShardKey::Header(id), Shard::Header(header.clone()));
-        let known = Known::new(Arc::new(plan), header, &self.cx.fleet);
-        self.mint(id, &known);
+        let mut known = Known::new(Arc::new(plan), Shared::new(header.clone()), &self.cx.fleet);
+        let leases = self.mint(id, &known).into_iter().collect();
+        known.header = Shared::new(Header { leases, ..header });
+        self.cx.ledger.add(ShardKey::Header(id), Shard::Header(known.header.clone()));
         self.adopt(id, known);
     }
 

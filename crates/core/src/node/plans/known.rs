@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use super::directory::lending::{Amendment, Loans, Need, pieces};
+use super::presuming::Tokens;
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Shared, ranges_of};
@@ -46,6 +47,7 @@ pub struct Known {
     /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
     pub side_bytes: BTreeMap<u32, u64>,
     pub loans: Loans,
+    pub(super) tokens: Tokens,
     /// This node has taken the plans that it knew then to make this one's inputs.
     pub follows_suppliers: bool,
     /// Some task may need one that needs a third.
@@ -152,6 +154,7 @@ impl Known {
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
             loans: Loans::new(),
+            tokens: Tokens::Uncounted,
             follows_suppliers: false,
             is_claimable_bare: is_claimable_bare(&plan, fleet),
             plan: Dozing::new(plan),
@@ -224,6 +227,10 @@ impl Known {
         let has_lead = |number| self.presence.get(number).is_some_and(|batch| batch.leads > 0);
         let is_bare = move |number| inputless || self.bare_batches.contains(number);
         self.open_batches.iter().filter(move |number| is_bare(number) || has_lead(number)).copied()
+    }
+
+    pub(super) fn has_any_lead(&self) -> bool {
+        self.presence.values().any(|batch| batch.leads > 0)
     }
 
     /// False only if all these tasks, which are of one batch, have [`Inputs::NoLead`] and need their lead.

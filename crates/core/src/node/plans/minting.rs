@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::Plans;
 use super::known::Known;
 use crate::ids::{NameKey, NodeId, PlanId};
-use crate::io::Notice;
+use crate::io::{Lease, Notice};
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::sites::{Site, Sites};
 use crate::ledger::task::TaskCell;
@@ -181,8 +181,8 @@ impl Plans {
 }
 
 impl PlansMut<'_> {
-    /// Mints the tokens that the ledger lacks.
-    pub(super) fn mint(&mut self, plan: PlanId, known: &Known) {
+    /// Mints the tokens that the ledger lacks, and gives the last of their leases.
+    pub(super) fn mint(&mut self, plan: PlanId, known: &Known) -> Option<Lease> {
         let mut cuts = self.plans.cut_into_lots(self.cx, self.storage, known);
         let minted = |cell: &TaskCell| cell.token.is_some() || cell.closed;
         cuts.retain(|cut| !self.cx.ledger.all_tasks(plan, cut.tasks.clone(), minted));
@@ -193,7 +193,7 @@ impl PlansMut<'_> {
         // A repeat that is made ahead of time gets the leases that it would get when it begins.
         let wait = known.header.submitted.saturating_sub(view.now);
         let wait_s = (wait / SECOND).try_into().unwrap_or(u32::MAX);
-        let mut given = RangeMap::new();
+        let (mut given, mut last) = (RangeMap::new(), None);
         for Cut { mut lot, tasks, leased_work, longest_runtime, anchored, hosts, rides } in cuts {
             if rides {
                 lot.work = 0;
@@ -216,6 +216,7 @@ impl PlansMut<'_> {
                 given.insert(tasks.clone(), holder);
                 let mut lease = self.cx.lease_for(holder, leased_work, longest_runtime, length);
                 lease.end_s = lease.end_s.saturating_add(wait_s);
+                last = last.max(Some(lease));
                 let sites = lot.site.filter(|_| anchored).map(Site::anchor).map(Sites::of);
                 let sites = sites.unwrap_or_default();
                 let cell =
@@ -230,5 +231,6 @@ impl PlansMut<'_> {
         for (batch, runs) in batches {
             self.cx.ledger.add(ShardKey::Tasks(batch), Shard::Tasks(Arc::new(runs)));
         }
+        last
     }
 }

@@ -12,6 +12,7 @@ mod invariants;
 mod known;
 mod minting;
 mod orders;
+mod presuming;
 mod producers;
 mod series;
 mod sites;

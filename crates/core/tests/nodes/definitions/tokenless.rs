@@ -1,0 +1,111 @@
+//! A plan whose definition has come without its tokens.
+
+use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::io::Limits;
+use corvid_core::ledger::clocks::CLAIM_MARGIN;
+use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+const MINTER: usize = 5;
+const TASKS: u32 = 5;
+
+fn survey(deadline: Millis) -> PlanDef {
+    let blocks = [
+        block("a", 2, &["raw/{i}"], false),
+        block("b", 2, &["a/{i}"], false),
+        block("bare", 1, &[], false),
+    ];
+    let near = Some(format!("node-{MINTER}"));
+    plan(0..4, blocks.map(|it| BlockDef { near: near.clone(), deadline, ..it }).into())
+}
+
+fn has_tokens(bench: &Bench, node: usize, plan: PlanId) -> bool {
+    let mut cells = bench.hosts[node].node.ledger().tasks(plan, 0..TASKS);
+    cells.any(|(_, cell)| cell.token.is_some())
+}
+
+/// Node 0 gets the definition, and the minter's only contact ends. Gives the end of its last lease.
+fn cut_before_the_tokens(bench: &mut Bench, def: &PlanDef) -> (PlanId, Millis) {
+    bench.limits = Limits { parcel_bytes: 1, ..Limits::REAL };
+    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    let plan = bench.submit(MINTER, def);
+    bench.link(MINTER, 0);
+    while bench.hosts[0].node.inspect(0).plan(plan).is_none() {
+        assert!(bench.deliver(0, MINTER) || bench.deliver(MINTER, 0));
+    }
+    bench.cut(MINTER, 0);
+    assert!(!has_tokens(bench, 0, plan));
+    bench.hosts[MINTER].jobs.clear();
+    bench.put(2, "raw/1", "one");
+    bench.put(2, "raw/2", "two");
+    let cells = bench.hosts[MINTER].node.ledger().tasks(plan, 0..TASKS);
+    let end_s = cells.map(|(_, cell)| cell.lease().unwrap().end_s).max().unwrap();
+    (plan, Millis::from(end_s) * SECOND)
+}
+
+/// The longer lease outlasts the time for which the clock of an ended start is kept.
+#[test]
+fn a_group_runs_it_once_the_unseen_leases_are_over_and_no_sooner() {
+    for (deadline, step) in [(24 * HOUR, MINUTE), (60 * SOL, HOUR)] {
+        let mut bench = Bench::new();
+        let mut def = survey(deadline);
+        def.blocks[1].runtime = deadline / 12;
+        let (plan, end) = cut_before_the_tokens(&mut bench, &def);
+        // It is met once more, with a new start and an empty disk.
+        bench.wait(step);
+        bench.restart(MINTER, Disk::new());
+        bench.link(MINTER, 0);
+        bench.drain();
+        bench.cut(MINTER, 0);
+        for round in 2..(end + CLAIM_MARGIN).div_ceil(step) {
+            if round % 20 == 0 {
+                (0..MINTER).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+            }
+            bench.link_among(0..MINTER);
+            bench.wait(step);
+            bench.drain();
+            assert!(!(0..MINTER).any(|node| has_tokens(&bench, node, plan)));
+        }
+        assert!(bench.runs.is_empty());
+        assert!(
+            bench.run_until(|it| it.accepted.len() == TASKS as usize),
+            "it waits for the minter"
+        );
+    }
+}
+
+#[test]
+fn a_real_token_replaces_a_presumed_one() {
+    let mut bench = Bench::new();
+    let waiting = BlockDef { near: Some("node-3".into()), ..block("t", 1, &["never"], false) };
+    let (plan, _) = cut_before_the_tokens(&mut bench, &plan(0..4, vec![waiting]));
+    let token = |bench: &Bench, node: usize| {
+        bench.hosts[node].node.ledger().task(TaskId { plan, index: 0 }).unwrap().token
+    };
+    let real = token(&bench, MINTER);
+    assert!(bench.run_until(|it| has_tokens(it, 0, plan)));
+    bench.link(0, MINTER);
+    bench.drain();
+    assert_eq!([token(&bench, 0), token(&bench, MINTER)], [real; 2]);
+}
+
+#[test]
+fn in_a_large_fleet_the_inputs_keepers_take_the_plan_up_once_its_minter_is_silent() {
+    let mut bench = Bench::in_a_large_fleet();
+    let def = PlanDef { blocks: survey(3 * HOUR).blocks, ..plan(5..7, Vec::new()) };
+    let plan = bench.submit(MINTER, &def);
+    // This is all that reaches a node which has met none of the plan's homes, witnesses and holders.
+    let mut disk = bench.hosts[MINTER].disk.clone();
+    disk.retain(|_, record| super::defines_a_plan(record));
+    bench.restart(2, disk);
+    bench.put(2, "raw/1", "one");
+    bench.put(2, "raw/2", "two");
+    bench.link(2, 3);
+    assert!(bench.run_until(|it| it.now >= 47 * HOUR));
+    assert!(!has_tokens(&bench, 2, plan));
+    let has_run = |bench: &Bench, index| bench.runs.keys().any(|it| it.0 == TaskId { plan, index });
+    assert!(bench.run_until(|it| (0..TASKS).all(|index| has_run(it, index))));
+}
