@@ -4,6 +4,7 @@
 //! others give the folders, and its hash is in the charter. So a part may come from anywhere.
 
 mod cutting;
+pub(crate) mod lookout;
 mod tending;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
+use std::thread;
 
 use corvid_core::fleet::{Fleet, Kind};
 use corvid_core::ids::Hash;
@@ -31,6 +33,8 @@ const MARK: &str = ".recipe";
 /// A contact that ends within a part has carried that much in vain, at worst.
 const PART_BYTES: usize = 1 << 20;
 const MOST_RECIPE_BYTES: usize = 64 << 20;
+/// A disk serves them faster together.
+const SYNCS_AT_ONCE: usize = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Recipe(Vec<Folder>);
@@ -171,13 +175,26 @@ fn remove_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// An archive has no modes, so every file may be run and none written.
-fn settle(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| settle(&entry?.path()))?;
-    } else {
-        fs::set_permissions(path, Permissions::from_mode(0o555))?;
+fn settle(folder: &Path) -> io::Result<()> {
+    let (mut paths, mut next) = (vec![folder.to_owned()], 0);
+    while let Some(path) = paths.get(next) {
+        if path.is_dir() {
+            for entry in fs::read_dir(path)? {
+                paths.push(entry?.path());
+            }
+        } else {
+            fs::set_permissions(path, Permissions::from_mode(0o555))?;
+        }
+        next += 1;
     }
-    File::open(path)?.sync_all()
+    let sync = |paths: &[PathBuf]| paths.iter().try_for_each(|it| File::open(it)?.sync_all());
+    thread::scope(|scope| {
+        let mut syncers = Vec::new();
+        for share in paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE)) {
+            syncers.push(thread::Builder::new().spawn_scoped(scope, move || sync(share))?);
+        }
+        syncers.into_iter().try_for_each(|it| it.join().expect("a sync does not panic"))
+    })
 }
 
 /// Reads pieces end to end, with one part in memory.

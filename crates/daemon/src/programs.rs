@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use corvid_core::fleet::Kind;
-use corvid_core::ledger::runs::digest_of;
 use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::ioctl_fionread;
 
+use crate::bundles::lookout::{Lookout, Turn, digest_of_all};
 use crate::charter::Charter;
 use crate::vouches::Vouches;
 
@@ -70,22 +70,6 @@ pub fn identity(path: &Path) -> Option<Identity> {
     Some(Identity { inode: (file.dev(), file.ino()), size: file.len(), changed })
 }
 
-/// The file's, but in place of its size a digest of the state of everything in its folder.
-fn identity_of_all_beside(file: &Path) -> Option<Identity> {
-    let (own, mut digest) = (identity(file)?, 0_u64);
-    let mut folders = vec![file.parent()?.to_owned()];
-    while let Some(folder) = folders.pop() {
-        for entry in folder.read_dir().ok()? {
-            let entry = entry.ok()?;
-            let it = entry.metadata().ok()?;
-            digest =
-                digest.wrapping_add(digest_of(&(it.ino(), it.len(), it.ctime(), it.ctime_nsec())));
-            folders.extend(it.is_dir().then(|| entry.path()));
-        }
-    }
-    Some(Identity { size: digest, ..own })
-}
-
 /// That of each file of a kind's program.
 pub type Identities = Vec<Option<Identity>>;
 
@@ -94,6 +78,7 @@ pub struct Baseline {
     pub identity: Identities,
     /// Has an event once a file was written to or moved.
     writes: Option<OwnedFd>,
+    turn: Turn,
 }
 
 /// Judges the programs of one start, and notices one that is replaced under the running node, as
@@ -111,12 +96,13 @@ pub struct Guard {
     /// For each task, how many runs in a row its program has changed under.
     spoilt: Mutex<BTreeMap<String, u32>>,
     refused: AtomicBool,
+    lookout: Lookout,
 }
 
 impl Guard {
     pub fn new(charter: Arc<Charter>, vouches: Vouches) -> Self {
-        let (absences, verified, restless, spoilt, refused) = Default::default();
-        Self { charter, vouches, absences, verified, restless, spoilt, refused }
+        let (absences, verified, restless, spoilt, refused, lookout) = Default::default();
+        Self { charter, vouches, absences, verified, restless, spoilt, refused, lookout }
     }
 
     /// A signed hash is of the program alone.
@@ -134,8 +120,16 @@ impl Guard {
     }
 
     pub fn identities(&self, name: &str) -> Identities {
+        self.identities_by(name, digest_of_all)
+    }
+
+    /// A bundle has that of its mark, with a digest of all its files in place of the size.
+    fn identities_by(&self, name: &str, digest: impl FnOnce(&Path) -> Option<u64>) -> Identities {
         let mark = self.charter.terms.bundles.get(name).map(|it| self.charter.depot.mark(it));
-        let bundle = mark.map(|mark| identity_of_all_beside(&mark));
+        let bundle = mark.map(|mark| {
+            let own = identity(&mark)?;
+            Some(Identity { size: digest(mark.parent()?)?, ..own })
+        });
         self.files(name).iter().map(|path| identity(path)).chain(bundle).collect()
     }
 
@@ -199,7 +193,13 @@ impl Guard {
     pub fn baseline(&self, name: &str) -> Baseline {
         let is_restless = self.restless.lock().contains(name);
         let writes = is_restless.then(|| self.watch_writes(name)).flatten();
-        Baseline { writes, identity: self.identities(name) }
+        let mut turn = Turn::default();
+        let identity = self.identities_by(name, |bundle| {
+            let digest;
+            (digest, turn) = self.lookout.before(bundle);
+            digest
+        });
+        Baseline { identity, writes, turn }
     }
 
     fn watch_writes(&self, name: &str) -> Option<OwnedFd> {
@@ -212,7 +212,7 @@ impl Guard {
 
     /// Whether the program is known to have had the same bytes ever since the baseline.
     pub fn is_unchanged(&self, name: &str, since: Baseline) -> bool {
-        let now = self.identities(name);
+        let now = self.identities_by(name, |bundle| self.lookout.after(bundle, since.turn));
         if now == since.identity {
             return true;
         }
