@@ -52,6 +52,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Gates: work and priority that depend on a finding](decisions/gates.md)
 - [Half-arrived packs give way to released data](decisions/half-arrived-packs.md)
 - [Inputs take turns on a small node](decisions/inputs-take-turns-on-a-small-node.md)
+- [Large bundles](decisions/large-bundles.md)
 - [Learning runtimes and output sizes](decisions/learned-estimates.md)
 - [Leases without a shared clock](decisions/leases.md)
 - [Letters on real nodes](decisions/letters-on-real-nodes.md)

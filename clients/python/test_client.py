@@ -34,6 +34,11 @@ class ClientTest(unittest.TestCase):
         found = self.node.datasets("rocks/", {"site": "dunes"}, since_s=0)
         self.assertEqual([dataset["name"] for dataset in found], ["rocks/raw/dunes"])
 
+    def test_a_node_lists_the_programs_that_it_has(self):
+        view = self.node.kinds()
+        (kind,) = (it for it in view["answer"] if it["kind"] == "sort")
+        self.assertIn(view["as_of"]["node"], kind["ready"])
+
     def test_a_file_streams_under_an_odd_name(self):
         name, data = "a b&c=d+é#?", os.urandom(1_000_000)
         self.node.put(name, io.BytesIO(data))

@@ -43,4 +43,4 @@ since the parser makes `./program` absolute, and a moved folder would look like 
 A checkpoint's key had the kind's key among the fleet's kinds, which turns from `NAME` into `NAME@VERSION` with the next version. So a rollout made every long task begin afresh.
 
 At first a node checked an unpacked bundle only when it started. A model that tested it edited a file under the running node, and the results were
-accepted as that version's. Now the times of all its files are compared before and after each run. What that costs a large bundle was not measured.
+accepted as that version's. Now the times of all its files are compared before and after each run. [Large bundles](large-bundles.md) has what that cost, and what replaced it.

@@ -22,6 +22,7 @@ from corvid.model import (
     Edition,
     Editions,
     FeedEvent,
+    KindVersion,
     Measured,
     Ordered,
     OrderPreview,
@@ -246,6 +247,11 @@ class Client:
     def unsaved(self) -> View[Unsaved]:
         """The data that has only one known copy, and that which was `lost` with retired nodes."""
         return cast(View[Unsaved], self.call("GET", "unsaved", {"stale": self._stale}))
+
+    def kinds(self) -> View[list[KindVersion]]:
+        """Each version of each kind's program, with the nodes that have it."""
+        query = {"stale": self._stale}
+        return cast(View[list[KindVersion]], self.call("GET", "kinds", query))
 
     def submit(self, plan: Mapping[str, Any] | str | Path) -> Submitted:
         """Submits a plan: a mapping with the keys of a plan file, or a file's path."""

@@ -48,6 +48,15 @@ class Peer(TypedDict):
     retired: bool
 
 
+class KindVersion(TypedDict):
+    kind: str
+    version: str
+    latest: bool
+    ready: list[str]
+    lacking: list[str]
+    unheard: list[str]
+
+
 class Stored(TypedDict):
     name: str
     hash: str

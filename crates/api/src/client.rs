@@ -308,6 +308,11 @@ impl Client {
         self.ask(&["nodes"], query).await
     }
 
+    /// Which nodes have each version of each kind's program.
+    pub async fn kinds(&self, query: &ViewQuery) -> Result<View<Vec<KindVersion>>> {
+        self.ask(&["kinds"], query).await
+    }
+
     /// The nodes that this one has been in contact with, the most recent first.
     pub async fn contacts(&self) -> Result<View<Vec<Contact>>> {
         json(self.request(Method::GET, &["contacts"])).await

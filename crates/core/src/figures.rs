@@ -15,6 +15,8 @@ pub enum Figure {
     RunwayMinutes = 3,
     /// What is left of this sol's slot-hours.
     BudgetMinutes = 8,
+    /// The digest of a kind and version whose program the node has. There is one for each.
+    Program = 12,
 }
 
 /// Tags and values. Those of unknown tags are kept, so that a node passes on just what it heard.
@@ -24,12 +26,20 @@ pub struct Figures(SmallVec<[(u8, u64); 2]>);
 impl Figures {
     /// `None` if the node did not tell, as one of an earlier release may not. It can be any number.
     pub fn get(&self, figure: Figure) -> Option<u64> {
-        self.0.iter().find(|&&(tag, _)| tag == figure as u8).map(|&(_, value)| value)
+        self.all(figure).next()
     }
 
-    pub fn with(mut self, figure: Figure, value: impl Into<Option<u64>>) -> Self {
+    pub fn all(&self, figure: Figure) -> impl Iterator<Item = u64> {
+        self.0.iter().filter(move |&&(tag, _)| tag == figure as u8).map(|&(_, value)| value)
+    }
+
+    pub fn with(self, figure: Figure, value: impl Into<Option<u64>>) -> Self {
+        self.with_all(figure, value.into())
+    }
+
+    pub fn with_all(mut self, figure: Figure, values: impl IntoIterator<Item = u64>) -> Self {
         self.0.retain(|(tag, _)| *tag != figure as u8);
-        self.0.extend(value.into().map(|value| (figure as u8, value)));
+        self.0.extend(values.into_iter().map(|value| (figure as u8, value)));
         self
     }
 }

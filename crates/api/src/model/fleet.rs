@@ -34,3 +34,16 @@ pub struct Throttle {
 /// The answer to a change that has nothing else to report. The change is fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Done {}
+
+/// One version of a kind's program, and what each node that may run it last said of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KindVersion {
+    pub kind: String,
+    pub version: String,
+    /// A plan that is submitted to the answering node gets this version.
+    pub latest: bool,
+    pub ready: Vec<String>,
+    /// These lack the program, or the fleet file that names this version.
+    pub lacking: Vec<String>,
+    pub unheard: Vec<String>,
+}

@@ -31,6 +31,7 @@ mod host;
 mod init;
 mod installed;
 mod kind;
+mod kinds;
 mod lineage;
 mod logs;
 mod ls;
@@ -146,6 +147,7 @@ commands! {
     #[cfg(feature = "tools")]
     Audit => audit,
     Nodes => nodes,
+    Kinds => kinds,
     Throttle => throttle,
     Forecast => forecast,
     Retire => retire,

@@ -5,7 +5,8 @@ use std::ops::Range;
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{
-    Contact, Done, Health, Lane, NodeStatus, Throttle, Timeline, VERSION, View, ViewQuery,
+    Contact, Done, Health, KindVersion, Lane, NodeStatus, Throttle, Timeline, VERSION, View,
+    ViewQuery,
 };
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
@@ -108,6 +109,35 @@ pub async fn nodes(
             }
         };
         Ok(node.fleet().ids().map(status).collect())
+    })
+    .await
+}
+
+/// List the versions of each kind that has a program, with the nodes that have them
+#[utoipa::path(get, path = "/v1/kinds", params(ViewQuery), responses((status = 200, body = View<Vec<KindVersion>>)))]
+pub async fn kinds(
+    State(api): State<Api>,
+    Query(query): Query<ViewQuery>,
+) -> Answer<Vec<KindVersion>> {
+    api.view(query.stale, |node| {
+        let mut versions = Vec::new();
+        for (key, kind) in node.fleet().kinds.iter().filter(|(_, it)| it.command.is_some()) {
+            let hosts = node.hosts_of_version(key);
+            let those = |word| {
+                let hosts = hosts.iter().filter(|(_, said)| *said == word);
+                hosts.map(|&(host, _)| view::node_name(node, host)).collect()
+            };
+            versions.push(KindVersion {
+                kind: kind.name(key).to_owned(),
+                version: kind.version.clone(),
+                latest: kind.name(key) == key,
+                ready: those(Some(true)),
+                lacking: those(Some(false)),
+                unheard: those(None),
+            });
+        }
+        versions.sort_by(|a, b| a.kind.cmp(&b.kind));
+        Ok(versions)
     })
     .await
 }

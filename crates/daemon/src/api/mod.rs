@@ -188,6 +188,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(auth::reader))
         .routes(routes!(fleet::health))
         .routes(routes!(fleet::nodes))
+        .routes(routes!(fleet::kinds))
         .routes(routes!(fleet::contacts))
         .routes(routes!(fleet::timeline))
         .routes(routes!(fleet::throttle))

@@ -1,9 +1,12 @@
 //! What other nodes have told of the programs that they have, and of their runs.
 
 use super::Inspector;
+use crate::figures::Figure;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::plan::Block;
+use crate::needs::Demand;
+use crate::node::transport::kind_digest;
+use crate::plan::{Block, BlockKeys};
 
 impl<'a> Inspector<'a> {
     /// The kinds whose latest program the node lacks, by its last word.
@@ -17,6 +20,21 @@ impl<'a> Inspector<'a> {
     fn lacking_versions(&self, node: NodeId) -> impl Iterator<Item = &'a str> + use<'a> {
         let troubles = self.node.cx.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
         troubles.filter(|it| it.is_lack_of_program()).map(|it| it.kind.as_str())
+    }
+
+    /// The nodes that may run the kind with this key. Each comes with whether it has that version's
+    /// program, by its last word, or with `None` if no word has come.
+    pub fn hosts_of_version(&self, key: &str) -> Vec<(NodeId, Option<bool>)> {
+        let (cx, no_keys) = (&self.node.cx, BlockKeys::default());
+        let Some(kind) = cx.fleet.kinds.get(key) else { return Vec::new() };
+        let digest = kind_digest(kind.name(key), &kind.version);
+        let has = |host| {
+            if host == cx.me {
+                return Some(!kind.absent);
+            }
+            Some(cx.ledger.profile(host)?.value.figures.all(Figure::Program).any(|it| it == digest))
+        };
+        cx.hosts(Demand::new(&cx.fleet, key, &no_keys)).map(|host| (host, has(host))).collect()
     }
 
     /// The hosts of a block that lack its program, if that leaves too few to run it.

@@ -75,7 +75,17 @@ impl TransportMut<'_> {
         kinds.collect()
     }
 
+    fn program_digests(&self) -> impl Iterator<Item = u64> {
+        let here = self.cx.fleet.kinds.iter().filter(|(_, it)| it.command.is_some() && !it.absent);
+        here.map(|(key, kind)| kind_digest(kind.name(key), &kind.version))
+    }
+
     pub fn tell_kinds(&mut self) {
+        if let Some(published) = self.cx.ledger.profile(self.cx.me)
+            && !published.value.figures.all(Figure::Program).eq(self.program_digests())
+        {
+            self.publish_profile(true);
+        }
         let kinds = self.kind_digests();
         for &peer in self.transport.peers.keys() {
             self.cx.send(peer, Message::Kinds(kinds.clone()));
@@ -281,7 +291,8 @@ impl TransportMut<'_> {
             figures: Figures::default()
                 .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
-                .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE)),
+                .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))
+                .with_all(Figure::Program, self.program_digests()),
         };
         let revision = next_revision(published.map(|profile| profile.revision));
         self.transport.contacts.published = Some(revision);

@@ -48,6 +48,15 @@ impl Deployed {
         self.until(node, &format!("get {name} --stale"), |_| true).out
     }
 
+    /// Until the node lists these versions, each with the nodes that have it and those that lack it.
+    fn until_it_lists(&self, node: &str, rows: &[&str]) {
+        let words = |line: &str| Vec::from_iter(line.split_whitespace()).join(" ");
+        self.until(node, "kinds --stale", |ran| {
+            let listed = ran.out.lines().filter_map(|line| line.strip_prefix("tell "));
+            Vec::from_iter(listed.map(words)) == rows
+        });
+    }
+
     fn bytes_of_parts(&self, node: &str) -> u64 {
         let listed = self.until(node, "ls corvid-bundle/ --stale --json", |_| true).json();
         listed["answer"].as_array().unwrap().iter().map(|it| it["size"].as_u64().unwrap()).sum()
@@ -131,4 +140,17 @@ fn a_file_that_is_edited_under_the_running_node_gives_no_result() {
     fs::remove_file(&file).unwrap();
     fs::write(&file, "fix").unwrap();
     assert_eq!(fleet.told_on("r3", "second"), "one");
+}
+
+#[test]
+fn kinds_shows_how_far_a_rollout_has_come() {
+    let fleet = Deployed::of(3, 3);
+    fleet.split(&["r1"], &["r3"]);
+    fleet.sign_bundle(1, "one");
+    fleet.until_it_lists("r1", &["1 r1, r2 and r3 - -"]);
+    fleet.0.isolate("r3");
+    fleet.sign_bundle(2, "two");
+    fleet.until_it_lists("r1", &["2 r1 and r2 r3 -", "1 (earlier) r1, r2 and r3 - -"]);
+    fleet.0.fleet.rejoin("r3");
+    fleet.until_it_lists("r1", &["2 r1, r2 and r3 - -", "1 (earlier) r1, r2 and r3 - -"]);
 }

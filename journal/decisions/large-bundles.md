@@ -1,0 +1,56 @@
+# Large bundles
+
+[Bundles](bundles.md) had been tested with 3 MB. All figures here are from one machine of 32 cores, with a load of 30 to 120. So trust the bytes, and only large ratios of times.
+
+## A rollout
+
+The bundle had 250 MB in about 6,400 files: a Python installation with its packages, and 22 MB of noise. Of three real nodes, an archive had it first, and a rover was behind a lander.
+A proxy, or the script that moved the letters, counted the first hop in both directions. Each case ran once.
+
+| Bytes between archive and lander | A link | Letters | Letters, a fifth of them lost |
+| --- | --: | --: | --: |
+| The first version | 89.4 MB | 89.2 MB | 109.4 MB |
+| One line of the script changed | 12.6 kB | 19.4 kB | |
+| A line of 600 bytes added inside a library of 115 kB | 28.3 kB | 36.9 kB | |
+
+A task gave the right answer after each. A rover with a wiped disk also got the bundle after its parts had been released. But 89 MB then
+crossed between archive and lander too, though both had the bundle. Probably the parts that the lander put again drained as raw data does. Short contacts and light time were not tried.
+
+Nothing broke, but a later version took 20 to 74 s to be ready. The node synced one file after another, and took up no fleet file meanwhile. It now syncs 16 at once.
+A script that does just that to the same files took 1.1 to 1.3 s, against 17.2 to 18.8 s. `syncfs` would wait for all else on the disk too.
+
+## Checking the files for each run
+
+Each run compared the times of every file, before and after. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Look once a second | A tiny task would be accepted from an edited file |
+| Reuse the last walk as the next run's start, and share one among runs that end together | Gains a factor of twice the slots, and still grows with the bundle |
+| A private copy in memory | 250 MB of a rover's memory for each version |
+| inotify for changes | It misses a write through a mapping, or through a hard link elsewhere. Those were caught before |
+| **inotify for changes and openings, and then the times of the files that were opened** | It costs what the task itself did |
+
+| 300 tiny tasks on a real node of 2 slots, test build, three times in turn | Before | After |
+| --- | --: | --: |
+| A bundle of 15,000 files | 23.7 to 27.4 s | 1.1 to 1.3 s |
+| A bundle of one file | 1.0 to 1.2 s | 1.0 to 1.1 s |
+
+Two races shaped it. One run's check reads the openings of another, so each file keeps the turn of its last opening. And a queue that overflows loses openings,
+so a run that is older than the watch gets the whole walk. `no_change_under_a_run_is_missed_whatever_other_runs_do` has both.
+
+The whole walk also remains after any change or mount, on a file system that another machine may write to, and where watches are scarce.
+One thing is seen later than before: a write that gives no event, to a file that no run opens. It is found when a run opens that file. Until then a program can see only its size, mode and times.
+
+## Who has which version
+
+`nodes` named the programs that a node lacks. But a node that had not heard of version 2 lacked nothing, and so looked ready.
+
+| Option | Verdict |
+| --- | --- |
+| The time of each node's fleet file | It says that a node is behind, and not in which kinds |
+| The digests that neighbours exchange | They go no further, so Earth would know nothing |
+| A new shard | A change of both formats |
+| **Those digests as figures of the node's profile** | About 11 bytes for each program. The profile is written again when they change |
+
+A digest can be read only by a node that knows the version. So a node on an earlier version of a kind without a bundle shows only as lacking the latest.
