@@ -133,6 +133,8 @@ impl StorageMut<'_> {
 
     /// Deletes an open pack of which every item is in another, so that no name has left.
     pub(super) fn unshelve_unseen(&mut self, pack: PackId) {
+        let is_open = self.storage.packing.open_packs().any(|open| open == pack);
+        assert!(is_open, "pack {pack} is closed, so a peer may count on it");
         self.remove_pack(pack);
         self.cx.write(Write::DropPack(pack));
     }

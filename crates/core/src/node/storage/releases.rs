@@ -3,6 +3,7 @@
 //! A release names datasets, but copy tokens belong to packs. [`super::reclaiming`] judges each pack.
 
 mod announced;
+mod drafting;
 mod filing;
 mod parking;
 
@@ -15,28 +16,22 @@ use rustc_hash::FxHashMap;
 use self::announced::Announced;
 use super::Storage;
 use super::reclaimable::Reclaimable;
-use super::released::{Released, of_known_packs};
+use super::released::Released;
 use super::shelf::Stored;
 use crate::ids::{NameKey, PackId, PlanId};
-use crate::io::{Order, Refusal, Write};
-use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
-use crate::ledger::runs::Shared;
-use crate::ledger::task::Marks;
-use crate::ledger::{Shard, ShardKey};
+use crate::io::Write;
+use crate::ledger::ShardKey;
+use crate::ledger::decrees::{Release, ReleaseId};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::names::MOST_READS;
-use crate::node::plans::Known;
 use crate::node::work::LOGS;
 use crate::pack::{Item, Manifest};
-use crate::plan::{Plan, check_name, check_prefix};
+use crate::plan::Plan;
 use crate::record::Record;
 use crate::sync::sweeps::Ticket;
 use crate::time::{HOUR, Millis, SECOND};
 use crate::vault::PackSet;
 
-/// The most names in one shard: 24 kB.
-const SHARD_NAMES: usize = 2_000;
 /// Releases come in bursts, and each search of the shelf serves all that came before it.
 const GATHERING: Millis = 5 * SECOND;
 /// The work of one turn. Putting an item to one standing plan counts as 1.
@@ -153,74 +148,6 @@ impl Storage {
 }
 
 impl StorageMut<'_> {
-    /// Cuts a planner's release into shards, which are to be published in turn.
-    pub fn draft_release(
-        &mut self,
-        prefixes: Vec<String>,
-        names: &[String],
-    ) -> Result<Vec<ExactRelease>, Refusal> {
-        prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
-        names.iter().try_for_each(|name| check_name(name))?;
-        self.close_those(|_| true);
-        let known = of_known_packs(&self.cx.ledger, self.cx.me);
-        let named = names.chunks(SHARD_NAMES).map(|names| Release {
-            names: names.iter().map(|name| NameKey::of(name)).collect(),
-            ..Release::default()
-        });
-        let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
-        let exact = |release: Release| {
-            let release = Release { horizon: known.release.horizon.clone(), ..release };
-            ExactRelease { base: None, release, unheard: known.unheard.clone() }
-        };
-        Ok(named.chain(prefixed).map(exact).collect())
-    }
-
-    pub fn publish_release(&mut self, exact: ExactRelease) {
-        let whole = Shard::ExactRelease(Shared::new(exact.clone()));
-        self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
-        let shard = self.storage.releases.known.shard_for(exact);
-        self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
-    }
-
-    /// Refuses a retry that could not bring a task's result back, since a release has deleted it.
-    pub fn check_order(
-        &self,
-        id: PlanId,
-        tasks: &[Range<u32>],
-        order: &Order,
-    ) -> Result<(), Refusal> {
-        let (Order::Retry, Some(Known { plan, .. })) = (order, self.plans.get(&id)) else {
-            return Ok(());
-        };
-        // Only the first inputs of a deleted run can still be shown to have lost, and so free its votes.
-        let reads_afar = |task| {
-            let is_foreign = |name: &String| {
-                plan.producer(name).is_none() && self.plans.producer_of(name).is_some()
-            };
-            plan.inputs(task).iter().skip(MOST_READS).any(is_foreign)
-        };
-        let all = tasks.iter().map(|it| it.start..it.end.min(plan.task_count()));
-        for (range, cell) in all.flat_map(|tasks| self.cx.ledger.tasks(id, tasks)) {
-            let is_stopped = cell.cancelled() && !cell.closed && cell.withdrawn().is_none();
-            for run in cell.runs.iter().filter(|run| is_stopped && run.is_deleted()) {
-                if cell.marked(run.id, Marks::REFUSED) {
-                    continue;
-                }
-                let stands = |&task: &u32| match cell.marked(run.id, Marks::GROUNDED) {
-                    true => cell.suffices(run, plan.block(task).verify),
-                    false => reads_afar(task),
-                };
-                if let Some(task) = range.clone().find(stands) {
-                    let name = plan.name(task);
-                    return Err(Refusal::Invalid(format!(
-                        "the result of {name} was released and deleted, and a retry would not make it again; `redo` it"
-                    )));
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// The copies of the name that are here, and that no known release covers.
     pub(super) fn unreleased_copies(&self, name: &str) -> impl Iterator<Item = (PackId, &Item)> {
         let shelf = &self.storage.shelf;

@@ -1,0 +1,88 @@
+//! A planner's side of releases: drafting one, and refusing a retry that comes too late.
+
+use std::ops::Range;
+
+use crate::ids::{NameKey, PlanId};
+use crate::io::{Order, Refusal};
+use crate::ledger::decrees::{ExactRelease, Release};
+use crate::ledger::runs::Shared;
+use crate::ledger::task::Marks;
+use crate::ledger::{Shard, ShardKey};
+use crate::node::access::StorageMut;
+use crate::node::names::MOST_READS;
+use crate::node::plans::Known;
+use crate::node::storage::released::of_known_packs;
+use crate::plan::{check_name, check_prefix};
+
+/// The most names in one shard: 24 kB.
+const SHARD_NAMES: usize = 2_000;
+
+impl StorageMut<'_> {
+    /// Cuts a planner's release into shards, which are to be published in turn.
+    pub fn draft_release(
+        &mut self,
+        prefixes: Vec<String>,
+        names: &[String],
+    ) -> Result<Vec<ExactRelease>, Refusal> {
+        prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
+        names.iter().try_for_each(|name| check_name(name))?;
+        self.close_those(|_| true);
+        let known = of_known_packs(&self.cx.ledger, self.cx.me);
+        let named = names.chunks(SHARD_NAMES).map(|names| Release {
+            names: names.iter().map(|name| NameKey::of(name)).collect(),
+            ..Release::default()
+        });
+        let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
+        let exact = |release: Release| {
+            let release = Release { horizon: known.release.horizon.clone(), ..release };
+            ExactRelease { base: None, release, unheard: known.unheard.clone() }
+        };
+        Ok(named.chain(prefixed).map(exact).collect())
+    }
+
+    pub fn publish_release(&mut self, exact: ExactRelease) {
+        let whole = Shard::ExactRelease(Shared::new(exact.clone()));
+        self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
+        let shard = self.storage.releases.known.shard_for(exact);
+        self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
+    }
+
+    /// Refuses a retry that could not bring a task's result back, since a release has deleted it.
+    pub fn check_order(
+        &self,
+        id: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let (Order::Retry, Some(Known { plan, .. })) = (order, self.plans.get(&id)) else {
+            return Ok(());
+        };
+        // Only the first inputs of a deleted run can still be shown to have lost, and so free its votes.
+        let reads_afar = |task| {
+            let is_foreign = |name: &String| {
+                plan.producer(name).is_none() && self.plans.producer_of(name).is_some()
+            };
+            plan.inputs(task).iter().skip(MOST_READS).any(is_foreign)
+        };
+        let all = tasks.iter().map(|it| it.start..it.end.min(plan.task_count()));
+        for (range, cell) in all.flat_map(|tasks| self.cx.ledger.tasks(id, tasks)) {
+            let is_stopped = cell.cancelled() && !cell.closed && cell.withdrawn().is_none();
+            for run in cell.runs.iter().filter(|run| is_stopped && run.is_deleted()) {
+                if cell.marked(run.id, Marks::REFUSED) {
+                    continue;
+                }
+                let stands = |&task: &u32| match cell.marked(run.id, Marks::GROUNDED) {
+                    true => cell.suffices(run, plan.block(task).verify),
+                    false => reads_afar(task),
+                };
+                if let Some(task) = range.clone().find(stands) {
+                    let name = plan.name(task);
+                    return Err(Refusal::Invalid(format!(
+                        "the result of {name} was released and deleted, and a retry would not make it again; `redo` it"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
