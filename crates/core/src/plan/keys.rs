@@ -12,11 +12,15 @@
 //! [`BlockDef`]: super::BlockDef
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Edition, Editions, Gate, MAX_PLAN_BYTES, Output, PlanError, Rating, Repeat, Revision};
+use super::{
+    Edition, Editions, Gate, MAX_OUTPUTS, MAX_PLAN_BYTES, Output, PlanError, Rating, Repeat,
+    Revision,
+};
 use crate::ids::NodeId;
 use crate::packed;
 use crate::time::Millis;
@@ -62,7 +66,7 @@ pub type BlockKeys = BTreeSet<BlockKey>;
 pub(super) struct Tail {
     pub plan: PlanKeys,
     /// The positions of the blocks that have any keys, rising, each with its keys.
-    blocks: Vec<(usize, BlockKeys)>,
+    blocks: Vec<(usize, Arc<BlockKeys>)>,
 }
 
 impl Tail {
@@ -75,13 +79,16 @@ impl Tail {
     /// Adds the keys of a block that comes after all those so far.
     pub fn push(&mut self, position: usize, keys: &BlockKeys) {
         if !keys.is_empty() {
-            self.blocks.push((position, keys.clone()));
+            // A set takes a kilobyte, and a row mostly has those of the row before.
+            let mut recent = self.blocks.iter().rev().take(MAX_OUTPUTS).map(|(_, keys)| keys);
+            let shared = recent.find(|known| ***known == *keys).cloned();
+            self.blocks.push((position, shared.unwrap_or_else(|| Arc::new(keys.clone()))));
         }
     }
 
     pub fn block(&self, position: usize) -> BlockKeys {
         let found = self.blocks.binary_search_by_key(&position, |&(position, _)| position);
-        found.map(|k| self.blocks[k].1.clone()).unwrap_or_default()
+        found.map(|k| BlockKeys::clone(&self.blocks[k].1)).unwrap_or_default()
     }
 
     pub fn encode(&self) -> Vec<u8> {
