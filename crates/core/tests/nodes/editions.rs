@@ -163,3 +163,38 @@ fn an_edition_runs_the_version_that_its_gather_names() {
         ""
     );
 }
+
+#[test]
+fn an_edition_reads_no_result_that_may_yet_be_refused() {
+    let mut bench = Bench::new();
+    // One witness alone accepts nothing.
+    bench.link(0, 4);
+    let plan = bench.submit(0, &morning_map());
+    bench.put(4, "raw/node-4", "frame");
+    assert!(bench.run_until(|it| {
+        it.hosts[0].node.inspect(0).choose("tile/4", None).is_ok_and(|it| it.provisional())
+    }));
+    let made = bench.hosts[0].node.make_edition(bench.now, plan, std::slice::from_ref(&(4..5)));
+    assert!(made.unwrap_err().to_string().contains("too few"));
+}
+
+#[test]
+fn an_edition_leaves_out_an_accepted_result_that_a_late_run_contradicts() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let tile = BlockDef { near: Some("node-5".into()), ..block("tile", 1, &[], false) };
+    let map = gather("map", &["tile/1", "raw/none"], &[], 0);
+    bench.slow_jobs = true;
+    let id = bench.submit(0, &plan(0..4, vec![tile, map]));
+    assert!(bench.run_until(|it| !it.hosts[5].jobs.is_empty()));
+    (0..NODES).for_each(|peer| bench.cut(5, peer));
+    bench.finish(5, true);
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|it| it.accepted.len() == 1));
+    bench.link_all();
+    assert!(bench.run_until(|it| {
+        it.hosts[0].node.inspect(0).choose("tile/1", None).is_ok_and(|it| it.flagged)
+    }));
+    let made = bench.hosts[0].node.make_edition(bench.now, id, std::slice::from_ref(&(1..2)));
+    assert!(made.unwrap_err().to_string().contains("too few"));
+}

@@ -242,3 +242,24 @@ fn an_input_that_was_released_and_deleted_is_made_again() {
     assert_eq!(revise(&mut bench, 0, p, file("new")), Ok([0, 2, 0]));
     finish(&mut bench, [p, p]);
 }
+
+#[test]
+fn an_unchanged_file_runs_a_withdrawn_task_again_and_all_under_a_new_version() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let mut file = small("p", &[("a", "", &[]), ("b", "", &[])]);
+    let p = bench.submit(0, &file);
+    finish(&mut bench, [p, p]);
+    let order = Order::Withdraw { reason: "dust".into(), successor: None };
+    bench
+        .command(0, Command::Order { plan: p, tasks: std::iter::once(0..1).collect(), order })
+        .unwrap();
+    assert_eq!(revise(&mut bench, 0, p, file.clone()), Ok([1, 1, 0]));
+    finish(&mut bench, [p, p]);
+
+    let kinds = &mut std::sync::Arc::make_mut(&mut bench.fleet).kinds;
+    kinds.get_mut("step").unwrap().version = "2".into();
+    bench.restart(0, bench.hosts[0].disk.clone());
+    file.blocks.iter_mut().for_each(|block| block.kind_version = "2".into());
+    assert_eq!(revise(&mut bench, 0, p, file), Ok([0, 2, 0]));
+}

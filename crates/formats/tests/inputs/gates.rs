@@ -48,6 +48,8 @@ fn findings_are_inputs_that_the_program_does_not_see() {
         priority(plan.block(0).rating().unwrap(), format!("{{\"p\": {number}}}").as_bytes())
     };
     assert_eq!([-4.0, 5.6, 1e9].map(rate), [Ok(3), Ok(6), Ok(8)]);
+    let wide = Vec::from_iter("\u{feff}{\"p\": 1}".encode_utf16().flat_map(u16::to_le_bytes));
+    assert!(priority(plan.block(0).rating().unwrap(), &wide).unwrap_err().contains("UTF-16"));
 }
 
 #[test]

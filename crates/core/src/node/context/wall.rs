@@ -136,3 +136,12 @@ impl WallClock {
 fn beyond(skew: i64) -> i64 {
     if skew.saturating_abs() > TOLERATED_SKEW { skew } else { 0 }
 }
+
+#[test]
+fn a_clock_that_was_reset_dates_nothing_until_it_is_outvoted() {
+    let mut clock = WallClock::new(0);
+    clock.recall(HOUR);
+    assert_eq!(clock.stamp(MINUTE), None);
+    (1..=2).for_each(|peer| clock.compare_walls(NodeId(peer), 2 * HOUR, MINUTE));
+    assert_eq!(clock.stamp(MINUTE).map(Stamp::time), Some(2 * HOUR));
+}

@@ -57,3 +57,12 @@ fn an_order_is_recorded_only_for_the_tasks_that_it_changed() {
     assert!(!status.mentions("by late"), "{status:?}");
     basin.run("l1", "why t").says("cancelled by geology");
 }
+
+#[test]
+fn an_order_for_scattered_tasks_is_not_blamed_for_those_between_them() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("t/{1..20}", "true", "inputs = ['none']"));
+    basin.run("l1", "cancel p t/2 --author geology").exits(0);
+    basin.run("l1", "cancel p t/{1,3,5,7,9,11,13,15,17} --author weather").exits(0);
+    assert!(!basin.run("l1", "why t/2").says("cancelled").mentions("weather"));
+}

@@ -75,3 +75,34 @@ fn neither_a_subfolder_nor_raw_data_passes_for_empty() {
     basin.write("marker", corvid_core::pack::EMPTY_RESULT);
     basin.run("l1", "put raw/marker marker").exits(2).says("mark an empty result");
 }
+
+#[test]
+fn an_empty_finding_closes_a_gathers_gate_and_one_empty_input_of_two_empties_a_task() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.put("l1", "raw/look", r#"{"clay": false}"#);
+    let when = |input| format!("when = {{ input = '{input}', field = 'clay', is = true }}");
+    let blocks = [
+        block("closer", "false", &when("raw/look")),
+        block("drill", "false", &(when("closer") + "\ngather = true\ninputs = ['raw/look']")),
+        block("pair", "false", "inputs = ['raw/look', 'closer']"),
+    ];
+    basin.hand_out("p", &blocks.concat());
+    basin.run("l1", "wait p --timeout 60s").exits(0);
+    basin.run("l1", "get drill").exits(0).says("is empty");
+}
+
+#[test]
+fn an_amendment_that_was_given_apart_outranks_a_finding() {
+    let basin = Basin::with(&fleet(2, 2));
+    let keys = "nodes = ['r1']\npriority = { input = 'raw/r1/a', field = 'p' }";
+    basin.hand_out("p", &block("mesh", "sleep 600", keys).replace("'1s'", "'2h'"));
+    basin.isolate("r1");
+    basin.run("l1", "amend p --priority 1").exits(0);
+    basin.put("r1", "raw/r1/a", r#"{"p": 6}"#);
+    let has = |priority: u8| {
+        basin.until("r1", "tasks p --json", |ran| ran.json()["answer"][0]["priority"] == priority)
+    };
+    has(6);
+    basin.fleet.rejoin("r1");
+    has(1);
+}

@@ -56,19 +56,27 @@ fn a_gather_and_its_reader_are_late_if_a_source_is_cut_off_past_the_deadline() -
     Ok(())
 }
 
+/// Of maps that read so many frames of `rover-1`, and then one of `rover-4`, which is away until then.
+fn with_one_far_input(
+    maps: u32,
+    frames: u32,
+    back_s: u32,
+) -> Result<Outlook, Box<dyn std::error::Error>> {
+    let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
+    (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
+    let rest =
+        format!("inputs = ['raw/rover-1/{{1..{frames}}}', 'raw/rover-4/0']\nnear = 'rover-1'");
+    let plan = tasks(&format!("map/{{1..{maps}}}"), "1s", "2h", &rest);
+    let mut world = foreseen(&rows).rovers(4, "64 GB").landers(1).submit("lander-1", &plan).start();
+    world.run_until(MINUTE)?;
+    Ok(outlook(&world, "lander-1"))
+}
+
 #[test]
 fn gathers_with_too_many_inputs_to_trace_are_in_doubt_only_while_a_node_is_cut_off() -> Outcome {
-    // Too many gathers, and then too many inputs for one. Only the last input is on the absent rover.
-    for (maps, inputs, back_s) in [(20, 999, 36_000), (1, 9001, 36_000), (20, 999, 0)] {
-        let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
-        (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
-        let rest =
-            format!("gather = true\ninputs = ['raw/rover-1/{{1..{inputs}}}', 'raw/rover-4/0']");
-        let plan = tasks(&format!("map/{{1..{maps}}}"), "1s", "2h", &rest);
-        let mut world =
-            foreseen(&rows).rovers(4, "64 GB").landers(1).submit("lander-1", &plan).start();
-        world.run_until(MINUTE)?;
-        let outlook = outlook(&world, "lander-1");
+    // Too many gathers, and then too many inputs for one.
+    for (maps, frames, back_s) in [(20, 999, 36_000), (1, 9001, 36_000), (20, 999, 0)] {
+        let outlook = with_one_far_input(maps, frames, back_s)?;
         let in_doubt = if back_s == 0 { 0.0 } else { f64::from(maps) };
         assert_eq!(outlook.all.on_time.round(), f64::from(maps) - in_doubt, "{outlook:?}");
         let blamed = outlook.by_node.get(&(Limit::UntracedInputs, NodeId(3)));
@@ -152,4 +160,15 @@ fn tasks_of_one_rover_get_only_what_is_left_of_its_slot_hours() -> Outcome {
         assert!(expected.iter().all(|it| (it - truth).abs() < 4.0), "{expected:?} {truth}");
     }
     Ok(())
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "expected on time")]
+    fn many_tasks_that_each_need_one_input_of_an_absent_rover_are_not_expected() {
+        let on_time =
+            |maps| super::with_one_far_input(maps, 1, 36_000).unwrap().all.on_time.round();
+        assert_eq!(on_time(500), 0.0);
+        assert_eq!(on_time(600), 0.0, "expected on time");
+    }
 }
