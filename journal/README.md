@@ -27,6 +27,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A repair goes before a first save](decisions/repair-before-a-first-save.md)
 - [A retirement is not a loss](decisions/a-retirement-is-not-a-loss.md)
 - [A team's runway](decisions/a-teams-runway.md)
+- [A time on every dataset](decisions/a-time-on-every-dataset.md)
 - [Acceptance by terms](decisions/acceptance-by-terms.md)
 - [Adding keys to plans](decisions/plan-keys.md)
 - [An idle node](decisions/an-idle-node.md)
@@ -34,6 +35,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Answering planners without holding up the node](decisions/planner-queries.md)
 - [Anti-entropy: agreeing on millions of tokens in one contact](decisions/anti-entropy.md)
 - [Auditing real processes](decisions/real-process-audit.md)
+- [Authors and read-only credentials](decisions/two-teams-on-one-fleet.md)
 - [Bundles: a program with its dependencies](decisions/bundles.md)
 - [Changing the fleet while it is partitioned](decisions/changing-the-fleet.md)
 - [Checking the promises from outside](decisions/history-check.md)

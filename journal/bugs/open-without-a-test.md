@@ -4,9 +4,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 
 | Fault | How it is known |
 | --- | --- |
-| `--latest` misses a [replaced input](../decisions/revisions.md#what-a-model-found-in-testing) that is more than 8 plans upstream | Read |
-| A `NaN` in any field of a [finding](../decisions/gates.md), as Python writes it, fails the task as not JSON | Seen |
-| `status` records a task as cancelled by its author even if it was accepted already, so that the order changed nothing | Seen |
 | In a fleet with letters, a panel has no sound term after the calm. It was not traced | Seeds 3001100003, 3001100542 and 3001100614 |
 | A name that was put twice with different bytes reads as sound on a rover, in a fleet with letters. It was not traced | Seed 3002000177 |
 | A pinned dataset does not reach its lander, in a fleet with relays. It was not traced | Seed 3002000149 |

@@ -34,3 +34,12 @@ inputs are made, so there is nothing left to lend to.
 
 JSON was first read in `core`. The mere dependency on `serde_json` broke type inference in unrelated code, such as `assert_eq!(list, [])`, since it
 lets integers be compared with its values. The reading is in `formats`.
+
+## Findings that are not quite JSON
+
+Python writes `NaN`, and some editors a byte-order mark. Either failed the task, whichever field it was in. A file that does not parse is
+now read twice more, with 0 and then 1 in place of each such number. The field is itself not finite if the two differ, and the task then fails and says so.
+`null` in their place would have closed an `is` gate in silence.
+
+Under `corvid run`, every gate over a synthetic result failed, since its bytes are noise. Real nodes now draw such a finding from the hash, as the simulator does.
+A real program's garbled result still fails.

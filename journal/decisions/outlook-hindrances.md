@@ -20,7 +20,9 @@ A model that played a planner on real nodes read "1 of 1 on time" for tasks that
 
 - A busy holder may already have what a cut-off source gave it. Such tasks are in doubt: in the range, and not in the figure.
 - So is a plan whose forecast ends before any pass could carry it.
-- Tracing runs on the node's thread, so it stops after a fixed number of names.
+- Tracing runs on the node's thread, so it stops after a fixed number of names. A gather that was not fully traced may need any rover or
+  lander, so it is in doubt as far as the worst of them has no way home. Doubting it always would put that line on every large plan.
+  Tasks with few inputs are still taken to have them, or one absent rover would put a whole sol in doubt.
 - A run that is far longer than its `runtime` never ends, so nothing is learned of it.
 
 ## Several outputs

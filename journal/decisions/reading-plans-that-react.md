@@ -64,3 +64,19 @@ Four gaps were found and closed:
 The demo stalled in 2 of 10 runs once meshes had a gate, and the new rules were suspected. The rover had been cut off before the
 mineral library reached it. That race was old, but until then only unimportant tasks had needed the library. A gate makes all that its finding reads
 an input of everything behind it.
+
+## Breaking each rule
+
+Many of these features' tests had never been seen to fail. So 23 rules were broken in one build, each by an environment variable, and
+the feature's own tests were run. The swarm was left out. Six breaks went unnoticed, and now have tests.
+
+| feature | noticed, and by how many tests | unnoticed |
+| --- | --- | --- |
+| Outputs | One process makes all (5), sent on request (5), torn sets are compared (2), a priority of its own (1) | |
+| Editions | `least` (2), a lander stands in (1), no provisional input (1) | No flagged input |
+| Revisions | Readers follow (6), the tag covers the plan (4), replaced tasks are cancelled (3) | A failed or withdrawn task runs again. A new version runs again |
+| Gates | A gather leaves the empty out (4), priority (3), a closed gate starts nothing (2), `amend` outranks a finding (1) | One empty input of several empties a task. An empty finding closes a gather's gate |
+| Authors | The name is kept (2) | An order for scattered tasks is not blamed for those between them |
+| Read-only credentials | No change (1), no priority (1) | |
+
+The provisional input and `amend` were noticed only by tests of something else, so they got their own too.

@@ -39,7 +39,7 @@ A model that had not written the code found these within half an hour. The accep
 | wrong guess | what happened | now |
 | --- | --- | --- |
 | A tag is only a name | Input files are named after their datasets. A gather of `*.csv` left the revised input out, and was accepted | A derived plan lists the tags that it added, and its programs see none. Cutting off whatever looks like a tag would also cut a planner's `model@0123abcd` |
-| The task that nothing replaces is up to date | A reader that was submitted in a cut, or retried later, is built on the old input | `--latest` refuses it, looking up to 8 plans upstream |
+| The task that nothing replaces is up to date | A reader that was submitted in a cut, or retried later, is built on the old input | `--latest` refuses it. At first it looked only 8 plans upstream, and gave a stale result beyond. It now walks all that the result is built on, with a bit for each task |
 | A new task needs a tag too | Its plain name stayed free, so another plan or a put could take it | It has its plain name |
 | What replaces a name makes one like it | Not if it drops the task. Dropping and adding it again looked like a fork | The plan's numbered revisions are asked too |
 | An accepted result can be kept | It may have been released and deleted | It is made again if a changed task reads it |
