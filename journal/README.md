@@ -134,6 +134,7 @@ These are measurements and checks, with their methods.
 
 - [A thousand nodes on fifty machines](runs/fifty-machines.md)
 - [A thousand processes on one machine](runs/thousand-processes.md)
+- [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
 - [Flying the year](runs/flying-the-year.md)
 - [Past runs at scale](runs/past-runs-at-scale.md)
