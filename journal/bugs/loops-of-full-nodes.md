@@ -1,4 +1,4 @@
-# Two loops of full nodes
+# Loops and stalls of full nodes
 
 ## A lander shed its tokens at every start
 
@@ -19,3 +19,10 @@ Raw data that comes as cache is now put off if it fits only in place of copies t
 Results, guests and the node's own data still displace it.
 
 With a carrier of 100 MB between a quick and a slow link, 1 of 8 packs arrived in four hours. Now all do. The slow link needs 171 minutes for them.
+
+## Partial packs kept results from their home
+
+In seed 2000000051 a lander with 60 MB of room refused a result of 3 MB for 93 hours. A home leaves a gap beside the results that it announces, and asks first whether it could free that.
+The answer left out partial packs that nobody was sending, though making room does delete those. It now counts them.
+
+Beside a partial pack of 160 MB on a disk of 200 MB, 5 of 20 results came home in five minutes. Now all do.

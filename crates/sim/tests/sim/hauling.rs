@@ -338,3 +338,25 @@ fn pinned_packs_do_not_drive_each_other_off_a_small_carrier() -> Outcome {
     assert!(payload <= (3 * 8 + 2) * 40 * MB, "{payload} bytes");
     Ok(())
 }
+
+#[test]
+fn a_partial_pack_keeps_no_result_from_its_home() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..20' }\nkind = 'work'\nargs = ['{i}']\n\
+                inputs = ['go']\nruntime = '1s'\noutput_size = '5 MB'\ndeadline = '1d'\nnear = 'rover-1'\n";
+    let script =
+        Script::new().rovers(3, "64 GB").nodes("lander", 1, "storage = '200 MB'\nslots = 0");
+    let mut world = script.submit("lander-1", plan).start();
+    let [runner, other, passer, home] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
+    world.connect_all(&[runner, other, home], FAST);
+    world.put_now(passer, "raw/large", 160 * MB)?;
+    world
+        .command(home, Command::Pin { node: home, names: vec!["raw/large".into()], keep: true })?;
+    world.connect(passer, home, SLOW);
+    world.run_for(MINUTE)?;
+    world.cut(passer, home);
+    world.put_now(runner, "go", 1)?;
+    world.run_for(5 * MINUTE)?;
+    assert_eq!((1..=20).filter(|k| has(&world, home, &format!("t/{k}"))).count(), 20);
+    audited(world);
+    Ok(())
+}

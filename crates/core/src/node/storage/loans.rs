@@ -88,7 +88,9 @@ impl StorageMut<'_> {
         let needed = bytes.saturating_add(gap);
         // Where it is other data that fills the disk, no turn is to be waited for.
         if self.taken_bytes().saturating_add(needed) > capacity && self.held_bytes() >= gap {
-            let free = self.freeable_bytes(tenant);
+            // Partial packs that no peer is sending give way too, and may otherwise lie here for good.
+            let idle = self.storage.incoming.values().filter(|it| it.from.is_none());
+            let free = self.freeable_bytes(tenant) + idle.map(|it| it.bytes).sum::<u64>();
             if free < needed {
                 return self.note_shortage(bytes, tenant, Err(free.saturating_sub(gap)));
             }
