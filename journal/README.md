@@ -340,6 +340,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [local-bar-retires-everywhere](bugs/local-bar-retires-everywhere.md)
 - [logs-hide-failed-twin](bugs/logs-hide-failed-twin.md)
 - [long-data-path-fails-manager](bugs/long-data-path-fails-manager.md)
+- [Loops and stalls of full nodes](bugs/loops-of-full-nodes.md)
 - [manifests-fill-every-contact](bugs/manifests-fill-every-contact.md)
 - [manual-trap-fails-in-sh](bugs/manual-trap-fails-in-sh.md)
 - [memory-limit-ends-with-main-thread](bugs/memory-limit-ends-with-main-thread.md)
@@ -481,7 +482,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [twin-input-never-fetched](bugs/twin-input-never-fetched.md)
 - [twin-unreadable-once-print-expires](bugs/twin-unreadable-once-print-expires.md)
 - [twins-released-before-upgrade](bugs/twins-released-before-upgrade.md)
-- [Two loops of full nodes](bugs/loops-of-full-nodes.md)
 - [two-releases-hide-twin-mismatch](bugs/two-releases-hide-twin-mismatch.md)
 - [two-wrong-walls-stop-acceptance](bugs/two-wrong-walls-stop-acceptance.md)
 - [Under 1 MB was left after everything had been released](bugs/bytes-left-after-a-release.md)
@@ -506,6 +506,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [wall-reset-prolongs-throttle](bugs/wall-reset-prolongs-throttle.md)
 - [warden-and-keeper-killed-together](bugs/warden-and-keeper-killed-together.md)
 - [What the failing mailed seeds were](bugs/mailed-seeds.md)
+- [What the slowest swarm seeds spend their time on](bugs/the-slowest-seeds.md)
 - [What the small cases hid](bugs/what-the-small-cases-hid.md)
 - [Why a real run refused raw data](bugs/slow-receipts.md)
 - [Why landers bogged down](bugs/bogging-down.md)

@@ -10,6 +10,7 @@ impl Node {
         self.cx.now = self.cx.now.max(now);
         self.cx.step.wake_at = Millis::MAX;
         self.cx.book.forget_written();
+        self.cx.pace.note_version(self.cx.ledger.version(), self.cx.now);
         self.do_chores();
         self.file_backlog_in_time();
         self.transport_mut().publish_waits_in_time();

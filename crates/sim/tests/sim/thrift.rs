@@ -151,3 +151,22 @@ fn a_result_of_the_highest_priority_does_not_wait_for_its_pack_to_fill() -> Outc
     audited(world);
     Ok(())
 }
+
+#[test]
+fn tiny_tasks_that_wait_for_an_input_keep_no_link_busy() -> Outcome {
+    let plan = tasks(10, "runtime = '30ms'\ndeadline = '1d'\noutput_size = '1 kB'");
+    let mut world = Script::new().rovers(1, "64 GB").landers(1).submit("lander-1", &plan).start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, lander, FAST);
+    world.run_for(HOUR)?;
+    let before = world.metadata_bytes();
+    world.run_for(HOUR)?;
+    let bytes = world.metadata_bytes() - before;
+    println!("{bytes} bytes in an hour");
+    assert!(bytes < MB / 2, "{bytes} bytes in an hour");
+    world.put_now(rover, "frame", 1_000)?;
+    let is_done = |world: &Simulation| (1..=10).all(|k| has(world, lander, &format!("t/{k}")));
+    assert!(world.wait_for(3 * SECOND, is_done)?);
+    audited(world);
+    Ok(())
+}

@@ -18,6 +18,10 @@ const CHORE_REST_A_PLAN: Millis = 40;
 const CHORE_REST_A_PACK: Millis = 10;
 const CHORE_REST_A_RUN: Millis = 10;
 const STATUS_BEATS: u64 = 6;
+/// A plan of tiny tasks can wait for hours. So routine statuses pause for one part in this
+/// many of the time since the ledger last changed, up to the longest lull.
+const LULL_SHARE: u64 = 32;
+const LONGEST_LULL: Millis = 10 * SECOND;
 /// On a well-connected node, a beat of the allowance for bursts takes this long for each peer.
 const BEAT_A_PEER: Millis = 5;
 pub const BUSY_TASKS: usize = 32;
@@ -36,6 +40,8 @@ pub struct Pace {
     /// The same, for the open runs.
     run_rest: Millis,
     pub last_status: Millis,
+    /// The ledger's version, and when that was first seen.
+    version: (u64, Millis),
     /// This node's load has changed in a way that its peers should soon hear of.
     pub status_wanted: bool,
     /// The ledger's changes are to go out as soon as they have been reacted to.
@@ -54,6 +60,7 @@ impl Default for Pace {
             chore_rest: 0,
             run_rest: 0,
             last_status: 0,
+            version: (0, 0),
             status_wanted: false,
             push_wanted: false,
         }
@@ -93,13 +100,20 @@ impl Pace {
         self.run_rest = self.run_rest.min(tempo.saturating_mul(CHORE_BEATS));
     }
 
+    pub fn note_version(&mut self, version: u64, now: Millis) {
+        if version != self.version.0 {
+            self.version = (version, now);
+        }
+    }
+
     pub fn next_chores(&self) -> Millis {
         let rest = self.chore_rest.max(self.run_rest);
         self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 
     pub fn next_status(&self) -> Millis {
-        self.last_status + STATUS_BEATS * self.tempo
+        let lull = self.last_status.saturating_sub(self.version.1) / LULL_SHARE;
+        self.last_status + (STATUS_BEATS * self.tempo).max(lull.min(LONGEST_LULL))
     }
 }
 
