@@ -33,6 +33,13 @@ It takes the rest after the two hours, or once the landers have met. A fleet's o
 
 **Tests.** All four in `crates/sim/tests/sim/repairing.rs` failed without their part of the fix. The lander got back 7 of 30 packs, and the short contact carried 0 of 5 repairs.
 
+## Slack
+
+The room that was held was exact, and a real node's records grow after its guests are in. A tester that is a model saw 1 or 2 of the 50 datasets keep one copy
+in 9 runs of 30. The simulator, whose records take no room, could not show it. The node now also holds one full pack, or an eighth of a small disk, and a hundredth of what it lost.
+All 30 runs then passed, and the lander ended with 16 or 17 new datasets, since the slack is free again once the last pack is back.
+Letting repairs take the node's reserve was only argued: that room is for its own results, and a guest never leaves.
+
 ## Two landers lost
 
 Four simulated sols, in which two of three landers are destroyed, end with 11% of raw data unsaved (seed 301). A trace of every disk at the end shows why.

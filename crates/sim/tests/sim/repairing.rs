@@ -56,6 +56,18 @@ fn a_wiped_lander_holds_room_for_what_it_lost_and_gives_the_rest_to_new_data() -
     Ok(())
 }
 
+/// The put stands for a real node's records, which take no room in the simulator.
+#[test]
+fn the_held_room_suffices_though_the_node_itself_uses_a_little_more() -> Outcome {
+    let (mut world, [_, keeper, wiped]) = wiped_beside_a_backlog()?;
+    put(&mut world, wiped, "own", 1)?;
+    world.connect(keeper, wiped, FAST);
+    world.run_for(3 * HOUR)?;
+    assert_eq!(count(&world, wiped, "old"), 30);
+    audited(world);
+    Ok(())
+}
+
 #[test]
 fn it_holds_none_once_the_other_keeper_is_silent() -> Outcome {
     let (mut world, [_, keeper, wiped]) = wiped_beside_a_backlog()?;

@@ -18,6 +18,10 @@ use crate::vault::PackSet;
 
 /// The ledger has no sizes, so a pack is taken to be a full one until some have come back.
 const USUAL_PACK_BYTES: u64 = 32_000_000;
+/// Room is held for one pack more than was lost, up to one part in this many of the disk.
+const SLACK_SHARE: u64 = 8;
+/// Records are taken to need one part in this many of what their packs do.
+const RECORDS_SHARE: u64 = 100;
 /// A rover may know nothing of what a wiped lander had. So that gives guests one part in this many of its
 /// disk, until it has heard from a lander or an archive.
 const UNSURE_SHARE: u64 = 8;
@@ -84,7 +88,12 @@ impl Storage {
         let held = awaited.map(|(&keeper, (_, count))| {
             count.saturating_mul(each).min(most_on(cx, transport, keeper))
         });
-        let held = held.fold(0, u64::saturating_add);
+        let mut held = held.fold(0, u64::saturating_add);
+        if held > 0 {
+            // The sizes are guesses, and the node's records grow while the packs come back.
+            let one_more = USUAL_PACK_BYTES.min(self.capacity(cx) / SLACK_SHARE);
+            held = held.saturating_add(one_more + held / RECORDS_SHARE);
+        }
         let was_wiped = *began_empty == Some(true) && (*had_packs || !packs.is_empty());
         if was_wiped && is_unsure(cx, transport) {
             return held.max(self.capacity(cx) - self.capacity(cx) / UNSURE_SHARE);
