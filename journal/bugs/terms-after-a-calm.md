@@ -29,5 +29,5 @@ A spare seat [goes to no node](restarts-and-letters.md) that is heard by letter 
 A lander's plan had its `start` 707 seconds before the calm's end. Once it was done, the team took its seats back, as it should. The one node that lacked the new term was 1,440 light-seconds away.
 
 The check was left as it is. To pass this seed, it would have to give a node the light time from the term's opening. That alone would also have passed 3001100542, so it
-needs a bound on the changes of term in a calm too. The seed now passes only because the other fixes changed its course. Any seed can fail so,
+needs a bound on the changes of term in a calm too. The seed fails or passes with small changes in its course, so it has no test. Any seed can fail so,
 if its message shows sound seats that only the far nodes lack.
