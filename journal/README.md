@@ -199,6 +199,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A pack that was closed on a full disk never got its backup](bugs/full-disk-drops-backup-for-good.md)
 - [A passing read error deleted the only copy](bugs/read-error-deletes-only-copy.md)
 - [A peer said that a halted run was running](bugs/halted-run-reads-as-running.md)
+- [A pin is not met over two hops by letter](bugs/pin-unmet-over-two-hops.md)
 - [A pinned last copy was evicted](bugs/pinned-last-copy-evicted.md)
 - [A plan came without its tokens](bugs/plan-without-tokens.md)
 - [A plan that named two retired witnesses was taken, and never accepted](bugs/retired-witnesses-block-plan.md)

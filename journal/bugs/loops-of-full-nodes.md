@@ -26,3 +26,7 @@ In seed 2000000051 a lander with 60 MB of room refused a result of 3 MB for 93 h
 The answer left out partial packs that nobody was sending, though making room does delete those. It now counts them.
 
 Beside a partial pack of 160 MB on a disk of 200 MB, 5 of 20 results came home in five minutes. Now all do.
+
+## Seen and not traced
+
+In seed 3002000149, while the way to the landers was full, rovers that all had a pack passed its token round every ten minutes or so. Its number reached 467 in 65 hours. That run was made before these fixes.
