@@ -277,7 +277,9 @@ mod tests {
             let baseline = guard.baseline("k");
             // Time stamps may be as coarse as a tick of the kernel.
             while guard.identities("k") == baseline.identity {
-                ["two", "one"].iter().for_each(|text| fs::write(&program, text).unwrap());
+                for text in ["two", "one"].iter() {
+                    fs::write(&program, text).unwrap();
+                }
             }
             assert!(!guard.is_unchanged("k", baseline));
         }

@@ -64,7 +64,9 @@ impl Node {
         }
         while let Some(misled) = self.names_mut().revive() {
             self.settle();
-            misled.into_iter().for_each(|plan| self.plans_mut().adopt_afresh(plan));
+            for plan in misled {
+                self.plans_mut().adopt_afresh(plan);
+            }
             self.settle();
         }
     }

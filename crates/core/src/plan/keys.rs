@@ -72,7 +72,9 @@ pub(super) struct Tail {
 impl Tail {
     pub fn of<'k>(plan: &PlanKeys, blocks: impl Iterator<Item = &'k BlockKeys>) -> Self {
         let mut tail = Self { plan: plan.clone(), blocks: Vec::new() };
-        blocks.enumerate().for_each(|(position, keys)| tail.push(position, keys));
+        for (position, keys) in blocks.enumerate() {
+            tail.push(position, keys);
+        }
         tail
     }
 

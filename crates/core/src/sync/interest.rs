@@ -65,7 +65,9 @@ impl super::Sync {
 
     pub fn note_roles(&mut self, fleet: &Fleet) {
         let rovers = || fleet.ids().filter(|&node| fleet.role(node) == Role::Rover).collect();
-        self.interest.iter_mut().for_each(|interest| interest.rovers = rovers());
+        if let Some(interest) = &mut self.interest {
+            interest.rovers = rovers();
+        }
     }
 }
 
@@ -127,7 +129,9 @@ impl Interest {
 
     /// A carrier takes a plan that a client asks about, at its next step.
     pub fn ask_about(&self, plan: PlanId) {
-        self.carrier.iter().for_each(|carrier| _ = carrier.asked_about.borrow_mut().insert(plan));
+        if let Some(carrier) = &self.carrier {
+            carrier.asked_about.borrow_mut().insert(plan);
+        }
     }
 
     /// This is no growth, as it brings no shards. Peers learn of it at the next contact.
@@ -143,10 +147,18 @@ impl Interest {
     pub fn serve(&mut self, peer: &Scope) {
         match &peer.crossing {
             _ if self.carrier.is_none() => {}
-            None => peer.plans.iter().for_each(|&plan| self.take(plan)),
+            None => {
+                for &plan in &peer.plans {
+                    self.take(plan);
+                }
+            }
             Some(crossing) => {
-                crossing.plans.iter().for_each(|&plan| self.cross_with_plan(plan));
-                crossing.makers.iter().for_each(|maker| self.cross_with_packs(maker));
+                for &plan in &crossing.plans {
+                    self.cross_with_plan(plan);
+                }
+                for maker in crossing.makers.iter() {
+                    self.cross_with_packs(maker);
+                }
             }
         }
     }
@@ -157,7 +169,9 @@ impl Interest {
             ShardKey::Tasks(batch) => self.take(batch.plan),
             ShardKey::Packs(series) => {
                 self.hear_of(series.start.node);
-                self.carrier.iter_mut().for_each(|c| c.changed_packs.push((series, range.clone())));
+                if let Some(c) = &mut self.carrier {
+                    c.changed_packs.push((series, range.clone()));
+                }
             }
             ShardKey::Header(plan) => {
                 self.foreign.insert(plan);
@@ -173,7 +187,9 @@ impl Interest {
 
     pub fn refresh(&mut self, ledger: &Ledger) {
         let asked_about = self.carrier.as_ref().map(|carrier| carrier.asked_about.take());
-        asked_about.into_iter().flatten().for_each(|plan| self.take(plan));
+        for plan in asked_about.into_iter().flatten() {
+            self.take(plan);
+        }
         if self.stale {
             self.look_around(ledger);
             self.find_far_plans(ledger);
@@ -194,14 +210,20 @@ impl Interest {
 
     fn look_around(&mut self, ledger: &Ledger) {
         // Its own profile remembers the meetings of earlier starts.
-        neighbours(ledger, self.me).for_each(|node| self.meet(node));
+        for node in neighbours(ledger, self.me) {
+            self.meet(node);
+        }
         self.reach_past_remote_rovers(ledger);
         let mut local = self.scope.near.clone();
-        local.iter().flat_map(|node| neighbours(ledger, node)).for_each(|node| self.hear_of(node));
+        for node in local.iter().flat_map(|node| neighbours(ledger, node)) {
+            self.hear_of(node);
+        }
         if let Some(Carrier { region, .. }) = &mut self.carrier {
             region.survey(self.me, &local, ledger);
             local = region.nodes.clone();
-            local.iter().for_each(|node| self.hear_of(node));
+            for node in local.iter() {
+                self.hear_of(node);
+            }
         }
         if self.may_yet_ferry() && ferrying::is_called_for(&self.scope, &self.rovers, ledger) {
             self.scope.ferries = true;
@@ -214,7 +236,9 @@ impl Interest {
             })
         };
         let concerning: Vec<_> = self.foreign.extract_if(.., concerns).collect();
-        concerning.into_iter().for_each(|plan| self.take(plan));
+        for plan in concerning {
+            self.take(plan);
+        }
     }
 
     /// No carrier serves a rover that has met none lately. So the rovers that it relies on instead
@@ -255,7 +279,9 @@ impl Interest {
             })
         };
         let plans: Vec<_> = self.scope.plans.iter().copied().filter(crosses).collect();
-        plans.into_iter().for_each(|plan| self.cross_with_plan(plan));
+        for plan in plans {
+            self.cross_with_plan(plan);
+        }
     }
 
     /// A far holder may not know that it is one, so the home must see to it.
@@ -287,16 +313,22 @@ impl Interest {
         crate::cover!("a scope grows for a distant plan");
         self.take(plan);
         let crossing = self.scope.crossing.get_or_insert_default();
-        self.steps.extend(crossing.plans.insert(plan).then_some(Step::Other));
+        if crossing.plans.insert(plan) {
+            self.steps.push(Step::Other);
+        }
     }
 
     fn cross_with_packs(&mut self, maker: NodeId) {
         self.hear_of(maker);
         let crossing = self.scope.crossing.get_or_insert_default();
-        self.steps.extend(crossing.makers.insert(maker).then_some(Step::Other));
+        if crossing.makers.insert(maker) {
+            self.steps.push(Step::Other);
+        }
     }
 
     fn hear_of(&mut self, node: NodeId) {
-        self.steps.extend(self.scope.around.insert(node).then_some(Step::HeardOf(node)));
+        if self.scope.around.insert(node) {
+            self.steps.push(Step::HeardOf(node));
+        }
     }
 }

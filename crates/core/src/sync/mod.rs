@@ -156,13 +156,17 @@ impl Sync {
 
     /// Tells a lander or archive whom to expect where, from which it finds its region.
     pub fn expect(&mut self, fleet: &Arc<Fleet>, forecast: &Forecast) {
-        if fleet.role(self.me.node) != Role::Rover {
-            self.interest.iter_mut().for_each(|it| it.carry(Region::new(fleet.clone(), forecast)));
+        if fleet.role(self.me.node) != Role::Rover
+            && let Some(it) = &mut self.interest
+        {
+            it.carry(Region::new(fleet.clone(), forecast));
         }
     }
 
     pub fn open(&mut self, peer: NodeId) -> SyncMessage {
-        self.interest.iter_mut().for_each(|interest| interest.meet(peer));
+        if let Some(interest) = &mut self.interest {
+            interest.meet(peer);
+        }
         let growth = self.growth();
         self.sessions.insert(peer, Session::new(peer, growth, self.limits));
         let cursor = self.cursors.get(&peer);
@@ -214,7 +218,9 @@ impl Sync {
 
     /// Brings a plan into this node's scope.
     pub fn take_plan(&mut self, plan: PlanId) {
-        self.interest.iter_mut().for_each(|interest| interest.take(plan));
+        if let Some(interest) = &mut self.interest {
+            interest.take(plan);
+        }
     }
 
     pub fn takes_plan(&self, plan: PlanId) -> bool {
@@ -223,12 +229,16 @@ impl Sync {
 
     /// Has a lander or archive take a plan that a client asks about.
     pub fn ask_about(&self, plan: PlanId) {
-        self.interest.iter().for_each(|interest| interest.ask_about(plan));
+        if let Some(interest) = &self.interest {
+            interest.ask_about(plan);
+        }
     }
 
     /// Notes who holds tokens of a plan, so that it hears of them and does not seem silent.
     pub fn follow(&mut self, plan: PlanId, holder: NodeId) {
-        self.interest.iter_mut().for_each(|interest| interest.follow(plan, holder));
+        if let Some(interest) = &mut self.interest {
+            interest.follow(plan, holder);
+        }
     }
 
     /// Whether this node is told when that rover was last heard of.
@@ -260,8 +270,10 @@ impl Sync {
         send: &mut impl FnMut(NodeId, SyncMessage),
     ) -> bool {
         let Some(session) = self.sessions.get_mut(&peer) else { return false };
-        if let SyncMessage::Open { scope: Some(scope), .. } | SyncMessage::Widen(scope) = &message {
-            self.interest.iter_mut().for_each(|interest| interest.serve(scope));
+        if let SyncMessage::Open { scope: Some(scope), .. } | SyncMessage::Widen(scope) = &message
+            && let Some(interest) = &mut self.interest
+        {
+            interest.serve(scope);
         }
         if let SyncMessage::Open { start, .. } = &message {
             session.relist_from = match self.cursors.get_mut(&peer) {
@@ -303,7 +315,9 @@ impl Sync {
 
     /// Queues a change for the next push.
     pub fn note(&mut self, change: Change) {
-        self.interest.iter_mut().for_each(|interest| interest.note(&change));
+        if let Some(interest) = &mut self.interest {
+            interest.note(&change);
+        }
         if self.sessions.keys().any(|&peer| Some(peer) != change.source) {
             self.unsent.push(change);
         }

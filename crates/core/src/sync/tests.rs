@@ -68,7 +68,9 @@ impl World {
     ) {
         let (replica, mut sent) = (&mut self.replicas[usize::from(node)], Vec::new());
         action(replica, &mut sent);
-        replica.ledger.take_changes().into_iter().for_each(|change| replica.sync.note(change));
+        for change in replica.ledger.take_changes() {
+            replica.sync.note(change);
+        }
         for (to, message) in sent {
             let bytes = Message::Sync(message).encode();
             self.sent_bytes += bytes.len();
@@ -111,7 +113,9 @@ impl World {
 
     fn settle(&mut self) {
         loop {
-            (0..NODES).for_each(|node| self.push(node));
+            for node in 0..NODES {
+                self.push(node);
+            }
             let lanes: Vec<_> = self.lanes.keys().copied().collect();
             if lanes.into_iter().filter_map(|(from, to)| self.deliver(from, to)).count() == 0 {
                 return;
@@ -151,7 +155,9 @@ impl World {
     }
 
     fn restart(&mut self, node: u16, life: u16) {
-        (0..NODES).for_each(|peer| self.cut(node, peer));
+        for peer in 0..NODES {
+            self.cut(node, peer);
+        }
         let replica = &mut self.replicas[usize::from(node)];
         replica.start.nonce[..2].copy_from_slice(&life.to_le_bytes());
         replica.sync = Sync::new(replica.start, replica.sync.interest.is_some());
@@ -314,9 +320,13 @@ fn a_cut_contact_keeps_what_arrived() {
 /// The news takes three large messages. One more contact may go on what the hearer has.
 fn assert_brief_contacts_carry_news(mut world: World, teller: u16) {
     world.scatter(teller, 400..600);
-    (0..4).for_each(|_| world.meet_briefly());
+    for _ in 0..4 {
+        world.meet_briefly();
+    }
     assert!(world.digests(0) == world.digests(1), "the news of node {teller} is stuck");
-    (0..2).for_each(|_| _ = world.meet_and_count_listings());
+    for _ in 0..2 {
+        world.meet_and_count_listings();
+    }
     assert_eq!(world.meet_and_count_listings(), 0);
 }
 
@@ -326,8 +336,12 @@ fn brief_contacts_carry_news_whichever_node_has_it_and_whichever_restarted() {
         for restarted in [None, Some(0), Some(1)] {
             let mut world = World::new();
             world.scatter(0, 0..200);
-            (0..2).for_each(|_| _ = world.meet_and_count_listings());
-            restarted.into_iter().for_each(|node| world.restart(node, 1));
+            for _ in 0..2 {
+                world.meet_and_count_listings();
+            }
+            if let Some(node) = restarted {
+                world.restart(node, 1);
+            }
             assert_brief_contacts_carry_news(world, teller);
         }
     }
@@ -512,7 +526,9 @@ fn folded_shards_are_listed_together_and_a_difference_among_them_still_crosses()
                 let shared = (0..300).flat_map(|k| {
                     [&first, &second].map(|it| (pack(k * SERIES_PACKS + 9), it.clone()))
                 });
-                shared.chain(own).for_each(|(pack, fact)| ledger.add_to_pack(pack, fact));
+                for (pack, fact) in shared.chain(own) {
+                    ledger.add_to_pack(pack, fact);
+                }
                 ledger.fold(ledger.version());
             });
         }
@@ -526,7 +542,9 @@ fn nodes_that_meet_again_send_only_the_slices_that_changed() {
     let mut world = World::new();
     world.scatter(0, 0..10);
     // The second meeting tells each that the other has what the first one brought.
-    (0..2).for_each(|_| _ = world.meet_and_count_listings());
+    for _ in 0..2 {
+        world.meet_and_count_listings();
+    }
     for (node, task) in [(0, 5), (1, 1500)] {
         let flag = TaskCell { mismatches: 2, ..TaskCell::default() };
         for task in (0..10).map(|batch| batch * BATCH_TASKS + task) {
@@ -549,7 +567,9 @@ fn nodes_that_meet_again_send_only_the_slices_that_changed() {
 #[test]
 fn a_fact_that_came_by_two_ways_goes_back_by_neither() {
     let mut world = World::new();
-    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| world.link(a, b));
+    for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+        world.link(a, b);
+    }
     world.settle();
     let accepted = TaskCell::acceptance(run(0, 0));
     world.change(0, |ledger| ledger.add_to_tasks(PLAN, 0..5, accepted));

@@ -109,7 +109,9 @@ impl Bench {
             starts: 0,
         };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();
-        (0..NODES).for_each(|index| bench.poll(index));
+        for index in 0..NODES {
+            bench.poll(index);
+        }
         bench
     }
 
@@ -122,7 +124,9 @@ impl Bench {
             let like = specs[if k == NODES { 0 } else { 2 }].clone();
             specs.push(NodeSpec { name: format!("node-{k}"), slots: 0, ..like });
         }
-        (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+        for node in 0..NODES {
+            bench.restart(node, Disk::new());
+        }
         bench
     }
 
@@ -156,7 +160,9 @@ impl Bench {
     }
 
     pub fn restart_with_wall(&mut self, index: usize, disk: Disk, wall: Millis) {
-        (0..NODES).for_each(|peer| self.cut(index, peer));
+        for peer in 0..NODES {
+            self.cut(index, peer);
+        }
         self.hosts[index] = self.boot(index, disk, wall);
         self.poll(index);
     }
@@ -194,7 +200,11 @@ impl Bench {
     }
 
     pub fn link_among(&mut self, nodes: Range<usize>) {
-        nodes.clone().for_each(|a| (nodes.start..a).for_each(|b| self.link(a, b)));
+        for a in nodes.clone() {
+            for b in nodes.start..a {
+                self.link(a, b);
+            }
+        }
     }
 
     pub fn link_all(&mut self) {
@@ -271,7 +281,9 @@ impl Bench {
 
     pub fn wait(&mut self, span: Millis) {
         self.now += span;
-        (0..NODES).for_each(|index| self.poll(index));
+        for index in 0..NODES {
+            self.poll(index);
+        }
     }
 
     /// Lets everything that waits go ahead, until nothing does.

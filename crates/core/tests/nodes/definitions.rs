@@ -196,7 +196,9 @@ fn a_huge_plan_is_queued_over_several_steps() {
         report.queued_tasks.unwrap()
     };
     assert!(queued(&bench) < 60_000);
-    (0..10).for_each(|_| bench.wait(1));
+    for _ in 0..10 {
+        bench.wait(1);
+    }
     assert_eq!(queued(&bench), 500_000);
 }
 

@@ -36,7 +36,9 @@ fn given(plan: &PlanDef) -> Bench {
     let mut bench = Bench::new();
     bench.link_among(0..NODES - 1);
     bench.submit(0, plan);
-    (2..NODES).for_each(|rover| bench.put(rover, &format!("raw/node-{rover}"), "frame"));
+    for rover in 2..NODES {
+        bench.put(rover, &format!("raw/node-{rover}"), "frame");
+    }
     bench
 }
 
@@ -85,7 +87,9 @@ fn an_edition_lacks_the_absent_rover_and_the_full_map_follows_its_return() {
 fn a_lander_stands_in_for_a_home_that_is_lost_five_minutes_before() {
     let mut bench = given(&morning_map());
     run_to(&mut bench, HOUR - 5 * MINUTE);
-    (1..NODES).for_each(|peer| bench.cut(0, peer));
+    for peer in 1..NODES {
+        bench.cut(0, peer);
+    }
     run_to(&mut bench, HOUR + 20 * MINUTE);
     assert_eq!(summary(&bench, 1, "map/1"), [(Stage::Accepted, 3, "tile/5".to_owned())]);
     let name = &editions(&bench, 1, "map/1")[0].name;

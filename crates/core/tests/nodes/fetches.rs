@@ -126,7 +126,9 @@ fn data_that_exists_is_pinned_within_minutes_among_pins_of_data_to_come() {
     stay_linked(&mut bench, 5);
     assert!(has_all(&bench, &maps), "the pins wait their turn");
     let later = ["later/0", "later/5000", "later/9999"].map(String::from);
-    later.iter().for_each(|name| bench.put(0, name, name));
+    for name in &later {
+        bench.put(0, name, name);
+    }
     stay_linked(&mut bench, 10);
     assert!(has_all(&bench, &later));
 }
@@ -141,7 +143,9 @@ fn a_pin_is_met_though_its_page_has_grown_and_its_node_has_not_heard_of_that() {
     bench.cut(0, 5);
     bench.command(0, on_rover("second")).unwrap();
     let names = ["first", "second"].map(String::from);
-    names.iter().for_each(|name| bench.put(0, name, name));
+    for name in &names {
+        bench.put(0, name, name);
+    }
     bench.wait(10 * MINUTE);
     bench.drain();
     bench.restart(0, bench.hosts[0].disk.clone());

@@ -28,7 +28,9 @@ fn survey(frames: &[(u64, &str)], argument: &str) -> PlanDef {
 fn given() -> (Bench, [PlanId; 2]) {
     let mut bench = Bench::new();
     bench.link_all();
-    ["raw/frame", "raw/clean"].into_iter().for_each(|name| bench.put(2, name, name));
+    for name in ["raw/frame", "raw/clean"] {
+        bench.put(2, name, name);
+    }
     let maps = PlanDef {
         name: "maps".into(),
         ..plan(0..4, vec![block("mosaic", 1, &["mesh/{1..24}"], false)])
@@ -105,7 +107,9 @@ fn a_rover_that_is_cut_off_finishes_the_old_version_without_harm() {
         bench.wait(MINUTE);
         bench.drain();
     }
-    (0..NODES).for_each(|peer| bench.cut(2, peer));
+    for peer in 0..NODES {
+        bench.cut(2, peer);
+    }
     assert_eq!(
         revise(&mut bench, 0, ids[0], survey(&[(1, "raw/clean")], "coarse")),
         Ok([39, 10, 0])
@@ -260,6 +264,8 @@ fn an_unchanged_file_runs_a_withdrawn_task_again_and_all_under_a_new_version() {
     let kinds = &mut std::sync::Arc::make_mut(&mut bench.fleet).kinds;
     kinds.get_mut("step").unwrap().version = "2".into();
     bench.restart(0, bench.hosts[0].disk.clone());
-    file.blocks.iter_mut().for_each(|block| block.kind_version = "2".into());
+    for block in file.blocks.iter_mut() {
+        block.kind_version = "2".into();
+    }
     assert_eq!(revise(&mut bench, 0, p, file), Ok([0, 2, 0]));
 }

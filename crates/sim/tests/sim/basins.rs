@@ -38,8 +38,12 @@ impl Chain {
         let mut world = script.start();
         let ids = |role| std::array::from_fn(|k| world.ids([&format!("{role}-{}", k + 1)])[0]);
         let (landers, rovers): ([_; LANDERS], [_; LANDERS]) = (ids("lander"), ids("rover"));
-        landers.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
-        landers.iter().zip(rovers).for_each(|(&lander, rover)| world.connect(lander, rover, FAST));
+        for pair in landers.windows(2) {
+            world.connect(pair[0], pair[1], FAST);
+        }
+        for (&lander, rover) in landers.iter().zip(rovers) {
+            world.connect(lander, rover, FAST);
+        }
         Self { world, landers, rovers }
     }
 
@@ -447,7 +451,9 @@ fn a_plan_reaches_the_end_of_a_long_chain_of_rovers() -> Outcome {
         let mut chain = vec![landers[0]];
         chain.extend((1..=length).flat_map(|k| world.ids([&format!("rover-{k}")])));
         world.connect_all(&landers, FAST);
-        chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+        for pair in chain.windows(2) {
+            world.connect(pair[0], pair[1], FAST);
+        }
         world.put_now(chain[length], "raw/a", MB)?;
         let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t"))?;
         assert!(is_final, "the plan does not get there");
@@ -471,10 +477,16 @@ fn a_plan_reaches_the_end_of_a_chain_of_rovers_that_used_to_meet_a_lander() {
     let landers = world.ids(["lander-1", "lander-2", "lander-3", "lander-4"]);
     let rovers = Vec::from_iter((1..=8).flat_map(|k| world.ids([&format!("rover-{k}")])));
     world.connect_all(&landers, FAST);
-    rovers.iter().for_each(|&rover| world.connect(landers[0], rover, FAST));
+    for &rover in &rovers {
+        world.connect(landers[0], rover, FAST);
+    }
     world.run_for(HOUR).unwrap();
-    rovers[1..].iter().for_each(|&rover| world.cut(landers[0], rover));
-    rovers.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for &rover in &rovers[1..] {
+        world.cut(landers[0], rover);
+    }
+    for pair in rovers.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     world.put_now(rovers[7], "raw/a", MB).unwrap();
     let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t")).unwrap();
     assert!(is_final, "the plan does not get there");

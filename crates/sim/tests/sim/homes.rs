@@ -127,7 +127,9 @@ fn a_team_that_is_cut_off_leaves_the_plan_with_its_lander() -> Outcome {
     let (all, [home, ..], [_, _, mate, rover]) =
         (nodes(&world), world.ids(LANDERS), world.ids(ROVERS));
     for other in all.into_iter().filter(|node| ![mate, rover].contains(node)) {
-        [mate, rover].into_iter().for_each(|member| world.cut(member, other));
+        for member in [mate, rover] {
+            world.cut(member, other);
+        }
     }
     take_frames(&mut world, FRAMES / 2 + 1..=FRAMES)?;
     world.run_for(40 * HOUR)?;
@@ -141,7 +143,9 @@ fn a_lander_gathers_the_plan_of_a_rover_that_stays_away_and_hands_it_the_results
     let mut world = half_done(Script::new(), "rover-1")?;
     let (all, [heir, ..], [home, ..]) = (nodes(&world), world.ids(LANDERS), world.ids(ROVERS));
     let others = Vec::from_iter(all.iter().copied().filter(|&node| node != home));
-    others.iter().for_each(|&other| world.cut(home, other));
+    for &other in &others {
+        world.cut(home, other);
+    }
     take_frames(&mut world, FRAMES / 2 + 1..=FRAMES)?;
     world.run_for(40 * HOUR)?;
     assert!(has_all_results(&world, heir) && homes(&world, heir) == [heir, home]);

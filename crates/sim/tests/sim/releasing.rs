@@ -52,7 +52,9 @@ fn later_put_in_an_earlier_pack(
     world.run_for(MINUTE)?;
     world.keep_disk(rover);
     world.run_for(MINUTE)?;
-    fault.into_iter().for_each(|fault| world.inject(rover, fault));
+    if let Some(fault) = fault {
+        world.inject(rover, fault);
+    }
     world.run_for(HOUR)?;
     world.connect(rover, first, FAST);
     world.run_for(2 * HOUR)?;
@@ -126,7 +128,9 @@ fn build_on_a_duplicate(
     let all @ [rover, home, ..] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
     world.connect_all(&all, FAST);
     world.run_until(HOUR)?;
-    all[1..].iter().for_each(|&lander| world.cut(rover, lander));
+    for &lander in &all[1..] {
+        world.cut(rover, lander);
+    }
     world.run_for(HOUR / 2)?;
     [rover, home].into_iter().try_for_each(|node| world.put_now(node, "raw/0", MB))?;
     world.run_until(5 * HOUR)?;

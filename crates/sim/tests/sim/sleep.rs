@@ -291,7 +291,9 @@ fn a_run_that_bears_no_pause_gives_way_to_urgent_work_and_still_ends() -> Outcom
         world.run_until(k * 50 * MINUTE)?;
         world.put_now(ROVER, &format!("raw/{k}"), 10)?;
         world.run_for(10 * MINUTE)?;
-        served.extend(world.audit().is_final(&format!("urgent-{k}/1")).then_some(k));
+        if world.audit().is_final(&format!("urgent-{k}/1")) {
+            served.push(k);
+        }
     }
     assert_eq!((served, finals(&world)), (vec![1, 2, 3, 4, 8], 1));
     audited(world);

@@ -49,7 +49,9 @@ fn acceptance_resumes_unaided_when_any_member_is_destroyed_and_all_others_restar
             let (mut world, home) = fleet(rovers, landers, "");
             let mut members = voters(&world, home);
             world.inject(members.remove(place), FaultKind::Destroy);
-            members.into_iter().for_each(|node| world.inject(node, RESTART));
+            for node in members {
+                world.inject(node, RESTART);
+            }
             world.run_for(MINUTE)?;
             assert!(accepts(&mut world, home, 2, HOUR), "{rovers}, {landers}, {place}");
             audited(world);
@@ -156,7 +158,9 @@ fn a_rover_that_comes_back_inside_a_cut_keeps_the_standing_panel() -> Outcome {
         world.connect_all(&all, FAST);
         world.run_for((minutes - 2) * MINUTE)?;
         world.cut_all(&all);
-        team.into_iter().for_each(|node| world.inject(node, fault));
+        for node in team {
+            world.inject(node, fault);
+        }
         world.connect_all(&team, FAST);
         world.run_for(3 * MINUTE)?;
         let header = world.node(team[0]).unwrap().ledger().header(world.plan_id(0).unwrap());
@@ -229,9 +233,9 @@ fn two_homes_of_like_plans_do_not_pass_the_lead_back_and_forth() -> Outcome {
         world.connect(second, second_meets, FAST);
         world.run_for(10 * MINUTE)?;
         if first_meets == a {
-            [first, second]
-                .into_iter()
-                .for_each(|it| world.inject(it, FaultKind::Wipe { lasting: MINUTE }));
+            for it in [first, second] {
+                world.inject(it, FaultKind::Wipe { lasting: MINUTE });
+            }
         }
     }
     world.connect_all(&all, FAST);
@@ -266,7 +270,9 @@ fn a_rover_that_advises_its_own_witnesses_leaves_out_one_that_is_overdue() -> Ou
 fn a_proposer_asks_again_at_once_when_a_distant_member_turns_out_to_have_restarted() -> Outcome {
     let mut world = Script::new().rovers(3, "1 GB").landers(1).submit("lander-1", &plan(2)).start();
     let chain @ [home, near, far, lost] = world.ids(["lander-1", "rover-1", "rover-2", "rover-3"]);
-    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    for pair in chain.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
     assert!(accepts(&mut world, home, 1, HOUR));
     world.inject(lost, FaultKind::Destroy);
     world.run_for(10 * SECOND)?;
@@ -288,7 +294,9 @@ fn with_seven_deputies_one_may_be_cut_off_when_a_lander_is_lost_and_the_home_res
     world.connect_all(&all, FAST);
     world.run_for(HOUR)?;
     let away = *voters(&world, home).last().unwrap();
-    all.iter().filter(|&&node| node != away).for_each(|&node| world.cut(away, node));
+    for &node in all.iter().filter(|&&node| node != away) {
+        world.cut(away, node);
+    }
     world.inject(lost, FaultKind::Destroy);
     world.inject(home, RESTART);
     world.run_for(MINUTE)?;

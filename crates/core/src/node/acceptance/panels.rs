@@ -208,12 +208,9 @@ impl AcceptanceMut<'_> {
     /// Call once the changes that a review made have been reacted to.
     pub fn schedule_panels(&mut self) {
         // This node's own step waits for others, so it calls for no review at once.
-        self.acceptance
-            .panels
-            .due
-            .values_mut()
-            .filter(|at| **at == 0)
-            .for_each(|at| *at = self.cx.now + TURN);
+        for at in self.acceptance.panels.due.values_mut().filter(|at| **at == 0) {
+            *at = self.cx.now + TURN;
+        }
         if let Some(&next) = self.acceptance.panels.due.values().min() {
             self.cx.wake_at(next);
         }
@@ -281,7 +278,9 @@ impl AcceptanceMut<'_> {
         if !is_scoped(&self.cx.fleet, &self.cx.limits) {
             let mut opened =
                 candidacy.open(terms, panel.answers(id, ledger), || panel.findings(ledger))?;
-            opened.base.iter_mut().for_each(|it| it.findings = it.findings.without_filed(ledger));
+            if let Some(it) = &mut opened.base {
+                it.findings = it.findings.without_filed(ledger);
+            }
             return Some(opened);
         }
         let nothing = Findings::default();

@@ -170,7 +170,9 @@ impl PlansMut<'_> {
 
     pub fn close_all_batches(&mut self) {
         let plans = self.plans.open_in_turn(self.cx.mission_time()).map(|(id, _)| id);
-        Vec::from_iter(plans).into_iter().for_each(|plan| self.close_batches(plan));
+        for plan in Vec::from_iter(plans) {
+            self.close_batches(plan);
+        }
     }
 
     /// A plan that is slow to wake, or that something keeps waking, dozes only if `also_slow_ones`.

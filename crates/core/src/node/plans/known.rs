@@ -175,7 +175,9 @@ impl Known {
     /// Gives up the memory that makes the plan quick to use.
     pub fn doze(&mut self, fleet: &Arc<Fleet>) {
         self.plan.doze(fleet);
-        self.presence.values_mut().for_each(|presence| presence.counts.shrink());
+        for presence in self.presence.values_mut() {
+            presence.counts.shrink();
+        }
         self.presence.shrink_to_fit();
     }
 

@@ -227,7 +227,9 @@ impl PlansMut<'_> {
                 notices.push(Notice::Leased { plan, tasks, epoch: 0, holder, lease, now });
             }
         }
-        notices.into_iter().for_each(|notice| self.cx.notice(notice));
+        for notice in notices {
+            self.cx.notice(notice);
+        }
         for (batch, runs) in batches {
             self.cx.ledger.add(ShardKey::Tasks(batch), Shard::Tasks(Arc::new(runs)));
         }

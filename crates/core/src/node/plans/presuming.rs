@@ -87,7 +87,9 @@ impl PlansMut<'_> {
         if now - since < GRACE || self.cx.sync.is_hearing_out() {
             return Tokens::LackedSince(since);
         }
-        presumed.leases.iter().for_each(|lease| self.cx.clocks.notice(lease.clock, now));
+        for lease in presumed.leases.iter() {
+            self.cx.clocks.notice(lease.clock, now);
+        }
         if self.cx.clocks.until_claimable(&presumed, now) > 0 {
             return Tokens::LackedSince(since);
         }
@@ -105,11 +107,15 @@ impl PlansMut<'_> {
             let (mut next, end) = (all.start, all.end.min(known.plan.task_count()));
             for (tasks, cell) in self.cx.ledger.tasks(plan, next..end) {
                 if cell.token.is_some() || cell.closed {
-                    lacked.extend((next < tasks.start).then_some(next..tasks.start));
+                    if next < tasks.start {
+                        lacked.push(next..tasks.start);
+                    }
                     next = tasks.end;
                 }
             }
-            lacked.extend((next < end).then_some(next..end));
+            if next < end {
+                lacked.push(next..end);
+            }
         }
         lacked
     }

@@ -275,7 +275,9 @@ impl StorageMut<'_> {
                 && !self.is_held(&stored.manifest, &Hold::OF_A_COPY)
         });
         let unused: Vec<_> = unused.map(|stored| stored.manifest.id).collect();
-        unused.into_iter().for_each(|pack| self.evict(pack));
+        for pack in unused {
+            self.evict(pack);
+        }
     }
 
     /// Whether the pack has two keepers that are in touch, so that no repair will need this copy.
@@ -305,7 +307,9 @@ impl StorageMut<'_> {
             {
                 let manifest = stored.manifest.clone();
                 self.evict(pack);
-                gone.extend((!self.storage.shelf.has(pack)).then_some(manifest));
+                if !self.storage.shelf.has(pack) {
+                    gone.push(manifest);
+                }
             }
         }
         gone

@@ -268,7 +268,9 @@ impl StorageMut<'_> {
         };
         self.cx.write(Write::Delete(RecordKey::Partial(pack)));
         self.cx.write(Write::Put(Record::Pack(manifest.clone())));
-        from.into_iter().for_each(|peer| self.cx.signal(Signal::PackFetched(peer, pack)));
+        if let Some(peer) = from {
+            self.cx.signal(Signal::PackFetched(peer, pack));
+        }
         if !self.tenant(&manifest, custody).is_own() {
             self.note_relayed(&manifest);
         }
@@ -277,7 +279,9 @@ impl StorageMut<'_> {
         if let Some(peer) = from.filter(|&peer| peer != self.cx.me) {
             self.send_outcome(peer, pack, true);
         }
-        next.into_iter().for_each(|source| self.take_up(source, manifest.clone()));
+        if let Some(source) = next {
+            self.take_up(source, manifest.clone());
+        }
     }
 
     pub fn fetch_failed(&mut self, peer: NodeId, pack: PackId) {
@@ -292,7 +296,9 @@ impl StorageMut<'_> {
             if self.transport.peers().contains_key(&peer) {
                 self.send_receipt(peer, pack);
             }
-            next.into_iter().for_each(|(source, manifest)| self.take_up(source, manifest));
+            if let Some((source, manifest)) = next {
+                self.take_up(source, manifest);
+            }
         }
     }
 
@@ -301,9 +307,13 @@ impl StorageMut<'_> {
         let mut cut = Vec::new();
         for (&pack, incoming) in &mut self.storage.incoming {
             incoming.next.take_if(|next| next.peer == peer);
-            cut.extend((incoming.from == Some(peer)).then_some(pack));
+            if incoming.from == Some(peer) {
+                cut.push(pack);
+            }
         }
-        cut.into_iter().for_each(|pack| self.fetch_failed(peer, pack));
+        for pack in cut {
+            self.fetch_failed(peer, pack);
+        }
     }
 
     pub fn resume_partial(&mut self, manifest: SharedManifest) {

@@ -39,7 +39,9 @@ impl StorageMut<'_> {
             let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
             let linked: Vec<_> =
                 peers.filter(|peer| self.transport.peers().contains_key(peer)).collect();
-            linked.into_iter().for_each(|peer| self.send_receipt(peer, pack));
+            for peer in linked {
+                self.send_receipt(peer, pack);
+            }
         }
     }
 
@@ -72,7 +74,9 @@ impl StorageMut<'_> {
         };
         let stale = self.storage.incoming.values().filter(is_stale);
         let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.drop_partial(pack));
+        for pack in packs {
+            self.drop_partial(pack);
+        }
     }
 
     /// Takes the room of the chosen packs that peers are sending, the latest to begin first, and urgent

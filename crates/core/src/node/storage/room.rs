@@ -278,7 +278,9 @@ impl StorageMut<'_> {
     /// Adds up the outputs that are still to come for the plans whose home this is.
     pub(super) fn count_awaited_results(&mut self) {
         self.storage.disk.awaited_bytes = 0;
-        self.plans.open_ids().into_iter().for_each(|plan| self.await_results_of(plan));
+        for plan in self.plans.open_ids() {
+            self.await_results_of(plan);
+        }
     }
 
     pub fn await_results_of(&mut self, plan: PlanId) {

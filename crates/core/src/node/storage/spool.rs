@@ -76,7 +76,9 @@ impl StorageMut<'_> {
             return Some(Fate::NotNow);
         }
         let outcome = self.admit(source, manifest);
-        strays.iter().for_each(|(piece, bytes)| self.spool_piece(*piece, bytes));
+        for (piece, bytes) in &strays {
+            self.spool_piece(*piece, bytes);
+        }
         self.assemble_if_whole(pack);
         match outcome? {
             Outcome::Stored { .. } => None,

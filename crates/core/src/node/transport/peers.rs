@@ -120,10 +120,14 @@ impl TransportMut<'_> {
             );
             self.cx.sync.close(peer);
 
-            gone.courier.window.packs().for_each(|pack| self.note_cut(peer, pack));
+            for pack in gone.courier.window.packs() {
+                self.note_cut(peer, pack);
+            }
             if self.transport.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
-                self.transport.peers.values_mut().for_each(|peer| peer.courier.forget(self.cx.now));
+                for peer in self.transport.peers.values_mut() {
+                    peer.courier.forget(self.cx.now);
+                }
             }
             self.review_connection();
             self.resume_pass(peer);
@@ -276,7 +280,9 @@ impl TransportMut<'_> {
     /// Publishes this node's profile if it is `due`, or if it has met someone new.
     pub fn publish_profile(&mut self, due: bool) {
         let published = self.cx.ledger.profile(self.cx.me);
-        published.into_iter().for_each(|profile| self.transport.contacts.recall(profile));
+        if let Some(profile) = published {
+            self.transport.contacts.recall(profile);
+        }
         let known = published.map_or(0, |profile| profile.value.neighbours.len());
         if !due && self.transport.contacts.waits(self.cx.now).count() <= known + known / 4 {
             return;

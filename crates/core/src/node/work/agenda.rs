@@ -200,8 +200,12 @@ impl Agenda {
             None => self.duties.remove(range),
         }
         self.count = self.count + usize::from(duty.is_some()) - usize::from(before.is_some());
-        before.into_iter().for_each(|duty| self.file(task, duty, false));
-        duty.into_iter().for_each(|duty| self.file(task, duty, true));
+        if let Some(duty) = before {
+            self.file(task, duty, false);
+        }
+        if let Some(duty) = duty {
+            self.file(task, duty, true);
+        }
         if let Some(duty) = duty.filter(|it| it.is_on_sale())
             && let Some(queue) = self.lanes.get_mut(&duty.lane()).filter(|it| it.ready.len() == 1)
         {

@@ -167,7 +167,9 @@ impl WorkMut<'_> {
             }
             self.work.agenda.set(task, duty, self.cx.mission_time());
         }
-        strays.into_iter().for_each(|(tasks, site)| self.cx.hand_off(plan, tasks, site));
+        for (tasks, site) in strays {
+            self.cx.hand_off(plan, tasks, site);
+        }
     }
 }
 

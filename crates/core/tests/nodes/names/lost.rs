@@ -56,7 +56,9 @@ fn the_readers_of_a_sealed_frame_that_rotted_are_stuck_until_it_is_put_again() {
         bench.restart(0, bench.hosts[0].disk.clone());
         assert_stuck(&bench, plans, true);
 
-        (1..NODES).for_each(|peer| bench.link(0, peer));
+        for peer in 1..NODES {
+            bench.link(0, peer);
+        }
         bench.put(put_again_on, "raw/1", "one");
         assert!(bench.run_until(|it| it.accepted.len() == 2));
         let later = PlanDef {
@@ -80,7 +82,9 @@ fn nothing_is_lost_while_an_absent_node_may_have_it() {
         bench.cut(ROVER, ABSENT);
         rot(&mut bench);
         let plans = submit_readers(&mut bench);
-        [1, 2, 3, ROVER].into_iter().for_each(|peer| bench.link(0, peer));
+        for peer in [1, 2, 3, ROVER] {
+            bench.link(0, peer);
+        }
         pass(&mut bench, 2);
         assert_stuck(&bench, plans, false);
         bench.link(0, ABSENT);

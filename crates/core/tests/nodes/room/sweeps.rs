@@ -78,7 +78,9 @@ fn or_once_it_is_retired() {
 #[test]
 fn signatures_are_carried_by_a_rover_that_is_never_linked_to_both() {
     let mut bench = landed(Bench::new(), &["a"]);
-    (0..4).for_each(|peer| bench.cut(peer, 4));
+    for peer in 0..4 {
+        bench.cut(peer, 4);
+    }
     release(&mut bench, "a");
     for left in [2, 2, 0] {
         meet(&mut bench, 0, 4);
@@ -100,7 +102,9 @@ fn no_signature_gets_ahead_of_a_hold_wherever_contacts_are_cut() {
         let mut reader = block("out/{name}", 1, &["read", "never"], false);
         reader.each.push(("name".into(), Values::List(many.clone())));
         bench.submit(AWAY, &plan(0..4, vec![reader]));
-        ["pinned", "read", "idle"].into_iter().for_each(|name| release(&mut bench, name));
+        for name in ["pinned", "read", "idle"] {
+            release(&mut bench, name);
+        }
         for _ in 0..3 {
             pass(&mut bench, 10 * MINUTE);
             bench.link(4, AWAY);
@@ -125,7 +129,9 @@ fn a_pin_outlasts_the_loss_of_the_disk_on_which_it_was_given() {
     release(&mut bench, "a");
     pass(&mut bench, HOUR);
     // Node 4 has signed the first sweep. It hears of the pin, and its giver then signs without it.
-    (0..4).for_each(|peer| bench.cut(peer, 4));
+    for peer in 0..4 {
+        bench.cut(peer, 4);
+    }
     pin(&mut bench, AWAY, "a");
     meet(&mut bench, 4, AWAY);
     bench.restart(AWAY, Disk::new());
@@ -143,7 +149,9 @@ fn an_unheard_pin_holds_data_that_a_cancel_lets_go() {
     let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &["a", "never"], false)]));
     release(&mut bench, "a");
     pass(&mut bench, HOUR);
-    (0..AWAY).for_each(|peer| bench.cut(peer, AWAY));
+    for peer in 0..AWAY {
+        bench.cut(peer, AWAY);
+    }
     pin(&mut bench, AWAY, "a");
     let tasks = vec![TaskId { plan, index: 0 }.alone()];
     bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
@@ -163,7 +171,9 @@ fn what_comes_to_be_held_no_longer_counts_as_room() {
     };
     bench.drain();
     give(&mut bench, Order::Cancel);
-    ["pinned", "read", "retried", "idle"].into_iter().for_each(|name| release(&mut bench, name));
+    for name in ["pinned", "read", "retried", "idle"] {
+        release(&mut bench, name);
+    }
     pass(&mut bench, HOUR);
     assert_eq!(bench.reclaimable_bytes(0), 4000);
     pin(&mut bench, 2, "pinned");
@@ -176,7 +186,9 @@ fn what_comes_to_be_held_no_longer_counts_as_room() {
 #[test]
 fn a_put_takes_no_pack_that_was_pinned_a_moment_ago() {
     let mut bench = landed(Bench::new(), &["a", "b"]);
-    ["a", "b"].into_iter().for_each(|name| release(&mut bench, name));
+    for name in ["a", "b"] {
+        release(&mut bench, name);
+    }
     pass(&mut bench, HOUR);
     bench.limit_room(0, 2000);
     pin(&mut bench, 0, "a");
@@ -329,7 +341,9 @@ fn a_full_keeper_waits_for_an_overtaken_pin_also_across_a_relay_and_a_restart() 
             for mut bench in cuts {
                 bench.restart(1, bench.hosts[1].disk.clone());
                 pass(&mut bench, HOUR);
-                (0..2).for_each(|lander| bench.squeeze(lander));
+                for lander in 0..2 {
+                    bench.squeeze(lander);
+                }
                 assert!(
                     has(&bench, 0, "a") && has(&bench, 1, "a"),
                     "{by:?} {peer} {is_in_contact}"
@@ -441,7 +455,9 @@ fn a_full_lander_does_not_swap_released_packs_with_a_rover_for_ever() {
         bench.command(2, Command::Flush).unwrap();
     }
     pass(&mut bench, HOUR);
-    names.iter().for_each(|name| release(&mut bench, name));
+    for name in &names {
+        release(&mut bench, name);
+    }
     pass(&mut bench, HOUR);
     let left = |bench: &Bench| names.iter().filter(|name| has(bench, 0, name)).count() as u64;
     let run = |bench: &mut Bench| {

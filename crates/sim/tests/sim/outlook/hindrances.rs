@@ -37,7 +37,9 @@ fn lost(outlook: &Outlook, limit: Limit) -> f64 {
 fn a_gather_and_its_reader_are_late_if_a_source_is_cut_off_past_the_deadline() -> Outcome {
     for (back_s, on_time) in [(3_600, 2), (36_000, 0)] {
         let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
-        (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
+        for k in 1..=3 {
+            rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n");
+        }
         let plan = tasks("map", "1m", "2h", "gather = true\ninputs = ['raw/rover-{1..4}/0']")
             + &tasks("route", "1m", "2h", "inputs = ['map']");
         let script = foreseen(&rows).rovers(4, "64 GB").landers(1);
@@ -63,7 +65,9 @@ fn with_one_far_input(
     back_s: u32,
 ) -> Result<Outlook, Box<dyn std::error::Error>> {
     let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
-    (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
+    for k in 1..=3 {
+        rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n");
+    }
     let rest =
         format!("inputs = ['raw/rover-1/{{1..{frames}}}', 'raw/rover-4/0']\nnear = 'rover-1'");
     let plan = tasks(&format!("map/{{1..{maps}}}"), "1s", "2h", &rest);

@@ -156,7 +156,9 @@ fn wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them() -> Outco
         world.run_until(3 * SOL + 2 * HOUR)?;
         world.cut_all(&rovers);
         // A start forgets the clocks of those that it no longer meets.
-        rovers.iter().for_each(|&rover| world.inject(rover, FaultKind::Crash { lasting: MINUTE }));
+        for &rover in &rovers {
+            world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        }
         for lander in landers {
             world.inject(lander, FaultKind::ClockJump { by_ms });
             world.inject(lander, FaultKind::Crash { lasting: MINUTE });
