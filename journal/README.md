@@ -55,6 +55,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Half-arrived packs give way to released data](decisions/half-arrived-packs.md)
 - [Inputs take turns on a small node](decisions/inputs-take-turns-on-a-small-node.md)
 - [Large bundles](decisions/large-bundles.md)
+- [Layers in the core, and guards on what cannot be taken back](decisions/layers-and-guards.md)
 - [Learning runtimes and output sizes](decisions/learned-estimates.md)
 - [Leases without a shared clock](decisions/leases.md)
 - [Letters on real nodes](decisions/letters-on-real-nodes.md)
@@ -142,6 +143,7 @@ These are measurements and checks, with their methods.
 - [Past runs of the main job](runs/past-runs-of-the-main-job.md)
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
+- [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
 - [What delay a link can bear](runs/long-delays.md)
 - [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)
 - [Where the payload goes](runs/where-the-payload-goes.md)
