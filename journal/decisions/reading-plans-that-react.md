@@ -57,7 +57,35 @@ Four gaps were found and closed:
 | 100,000 rows with two outputs | refused | 4 s |
 | A gather with no edition counted as one lacking input | "41 of 21158" | "41 of 199800" |
 
-`check` of rows with outputs or gates is the worst that is left, and was not profiled.
+`check` of rows with outputs or gates was the worst that was left.
+
+### Checking rows
+
+`check` kept a block with its templates for each row, where a node keeps a table. It now reads the table too. Rows with outputs or gates then still took
+440 MB, since each had a set of keys of its own, so neighbours now share one. Three alternating runs of `check --fleet` with release builds gave the same plan hashes, and:
+
+| rows | CPU seconds before | after | MB before | after |
+| --- | --: | --: | --: | --: |
+| plain | 2.1 to 3.0 | 1.0 to 1.7 | 594 | 76 |
+| two outputs | 5.0 to 5.8 | 1.7 to 2.4 | 943 | 83 |
+| gates | 6.0 to 6.6 | 2.9 to 3.5 | 990 | 125 |
+
+These are seconds for 200,000 tasks that wait for their inputs, on three real nodes. The old and the new build ran side by side, once, at over three times
+the machine's load. So only a factor of two or more means anything. `status` and `why` before the revision took 0.04 s at most.
+
+| | `check` | `submit` | `tasks` | revise one task | then `status` | then `cancel` | Python's `check` | Python's `submit` |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| plain, template | 0.1 → 0.2 | 0.2 | 1.4 | 2.9 | 0.8 → 0.5 | 1.1 | 0.1 | 0.1 |
+| plain, rows | 3.6 → 2.5 | 1.6 | 2.0 | 2.2 | 0.5 → 0.1 | 0.4 | 2.8 | 3.1 |
+| outputs, template | 0.1 → 0.1 | 0.4 | 1.6 | 4.4 | 1.2 → 1.1 | 1.2 | 0.1 | 0.1 |
+| outputs, rows | 7.7 → 3.2 | 2.5 | 1.8 | 3.0 | 0.6 → 0.1 | 0.8 | 3.0 | 3.4 |
+| gates, template | 0.2 → 0.1 | 0.1 | 1.2 | 2.9 | 0.9 → 0.5 | 0.8 | 0.1 | 0.1 |
+| gates, rows | 8.9 → 6.1 | 2.6 | 1.6 | 4.5 | 0.5 → 0.1 | 0.3 | 4.0 | 4.8 |
+| editions, template | 0.2 → 0.2 | 0.1 | 1.6 | 3.9 | 0.6 → 0.6 | 0.8 | 0.1 | 0.1 |
+| editions, rows | 7.3 → 3.6 | 1.5 | 1.3 | 2.4 | 0.4 → 0.1 | 0.5 | 3.4 | 3.0 |
+
+`status` of a revised plan now looks only at the names that revisions make. That gained nothing clear for templates, probably because the search
+for replaced inputs still spells out every task. Revising one task of a template is the worst that is left: it compares all 200,000.
 
 ## A wrong guess
 
