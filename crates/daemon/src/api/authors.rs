@@ -111,7 +111,24 @@ pub fn remark(node: &Inspector, task: &TaskReport) -> Option<String> {
         _ => return None,
     };
     let deeds = node.plan_state(task.id.plan)?.deeds;
-    let last = deeds.iter().rfind(|deed| deed.act == act && deed.may_be_about(task.id.index))?;
-    let whom = by_whom(last, &view::node_name(node, last.node), view::seconds(node.mission_time()));
-    last.is_exact().then(|| format!("; it was {what} {whom}"))
+    let mut cause = None;
+    // An order that left some tasks as they were may have found this one stopped already.
+    for deed in deeds.iter().rev().filter(|deed| deed.may_be_about(task.id.index)) {
+        let undoes = act == Act::Cancel && deed.act == Act::Retry && cause.is_some();
+        if deed.act != act && !undoes {
+            continue;
+        } else if !deed.is_exact() {
+            return None;
+        } else if undoes {
+            break;
+        }
+        cause = Some(deed);
+        if deed.unchanged == 0 {
+            break;
+        }
+    }
+    let cause = cause?;
+    let whom =
+        by_whom(cause, &view::node_name(node, cause.node), view::seconds(node.mission_time()));
+    Some(format!("; it was {what} {whom}"))
 }

@@ -66,3 +66,15 @@ fn an_order_for_scattered_tasks_is_not_blamed_for_those_between_them() {
     basin.run("l1", "cancel p t/{1,3,5,7,9,11,13,15,17} --author weather").exits(0);
     assert!(!basin.run("l1", "why t/2").says("cancelled").mentions("weather"));
 }
+
+#[test]
+fn a_task_names_the_cancel_that_stopped_it_and_not_a_wider_one_after_that() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("t/{1..3}", "true", "inputs = ['none']"));
+    basin.run("l1", "cancel p t/1 t/2 --author weather").exits(0);
+    basin.run("l1", "retry p t/2").exits(0);
+    basin.run("l1", "cancel p --author geology").exits(0);
+    for (task, author) in [(1, "weather"), (2, "geology"), (3, "geology")] {
+        basin.run("l1", &format!("why t/{task}")).says(&format!("cancelled by {author}"));
+    }
+}
