@@ -1,6 +1,7 @@
 //! A signed fleet file spreads, and takes effect on nodes that nobody touches.
 
 mod bundles;
+mod rollouts;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -376,21 +377,7 @@ fn start_held(fleet: &Deployed) -> PathBuf {
     fleet.0.isolate("r1");
     let keys = "inputs = []\nnear = 'r1'\npriority = 7";
     fleet.0.submit("r1", "held", &[("held", "shout", keys)]).exits(0);
-    let dir = fleet.0.fleet.node("r1").dir();
-    let hold = || {
-        // The working folder is in memory, and shows only through the task's processes.
-        let slots: Vec<_> = fs::read_dir(dir.join("data/work")).ok()?.flatten().collect();
-        let is_slot = |work: &Path| {
-            slots.iter().any(|slot| work.ends_with(Path::new(&slot.file_name()).join("work")))
-        };
-        let folders = fs::read_dir("/proc").ok()?.flatten().map(|it| it.path().join("cwd"));
-        let ours = folders.filter(|it| fs::read_link(it).is_ok_and(|work| is_slot(&work)));
-        // Of the processes there, the warden is the one that lasts.
-        let is_warden = |it: &PathBuf| {
-            fs::read(it.with_file_name("comm")).is_ok_and(|name| name == b"corvid-warden\n")
-        };
-        ours.filter(is_warden).map(|it| it.join("hold")).find(|it| it.exists())
-    };
+    let hold = || fleet.0.working_file("r1", "hold");
     fleet.until("r1", "nodes --stale", |_| hold().is_some());
     hold().unwrap()
 }

@@ -1,5 +1,6 @@
-//! What a stranger and a wrong clock look like from a node's shell.
+//! What a stranger, a wrong clock and an unruly task look like from a node's shell.
 
+use std::cell::Cell;
 use std::fs;
 
 use corvid_link::Authority;
@@ -59,4 +60,55 @@ fn a_node_that_has_moved_in_its_fleet_file_does_not_start_on_its_store() {
     basin.edit_fleet("r1", swap);
     assert!(basin.runtime.block_on(node.start()).is_err());
     assert!(node.log_tail().contains("r1 is node 2 of its fleet file, but was node 1"));
+}
+
+/// The kill stands in for a brownout, or the kernel's out-of-memory killer.
+#[test]
+fn a_task_that_kills_its_node_is_set_aside_and_the_others_finish() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'r{1..4}'\nrole = 'rover'\nstorage = '4 GB'\nslots = 1
+        [kind.k]\ncommand = ['sh', '-c',
+            '[ $0 = bad ] && touch brownout && sleep 600; sleep 0.2; echo $CORVID_TASK', '{args}']",
+    );
+    for number in 0..=20 {
+        basin.write(&format!("raw/{number}"), number.to_string());
+    }
+    basin.run("r2", "put raw raw --each").exits(0);
+    let bad = "args = ['bad']\ninputs = ['raw/0']\nnear = 'r2'\npriority = 6";
+    let good = "args = ['good']\ninputs = ['raw/{i}']\nnear = 'r2'\neach = { i = '1..20' }";
+    basin.submit("r1", "p", &[("bad", "k", bad), ("out/{i}", "k", good)]).exits(0);
+
+    let (nodes, mut deaths) = (["r1", "r2", "r3", "r4"], 0);
+    let mut kill_until = |words: &str, wanted: fn(&Ran) -> bool| loop {
+        let victim = Cell::new(None);
+        basin.until("r1", words, |ran| {
+            victim.set(nodes.into_iter().find(|it| basin.working_file(it, "brownout").is_some()));
+            victim.get().is_some() || ran.code == 0 && wanted(ran)
+        });
+        let Some(node) = victim.get() else { break };
+        deaths += 1;
+        assert!(deaths <= 15, "{}", basin.run("r1", "logs bad --stale").out);
+        basin.restart(node);
+    };
+    kill_until("why bad --stale", |ran| ran.mentions("is tried again some hours after"));
+    kill_until("status p --stale --json", |ran| ran.json()["answer"]["counts"]["accepted"] == 20);
+    // A node has one slot, and would give it to the deadly task first.
+    for node in nodes {
+        let keys = format!("args = ['good']\nnodes = ['{node}']\npriority = 0");
+        basin.submit("r1", node, &[(node, "k", &keys)]).exits(0);
+        kill_until(&format!("why {node} --stale"), |ran| ran.mentions("is accepted"));
+    }
+    assert!(deaths > 0);
+}
+
+/// It passes for as long as its bug shows.
+#[test]
+fn known_issue_a_script_that_stops_its_own_young_step_is_taken_for_paused() {
+    let script = "for k in $(seq 20); do sleep 0.1 & kill -STOP $!; sleep 1; kill -CONT $!; done";
+    let basin = Basin::with(&format!(
+        "[[node]]\nname = 'r1'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1
+        [kind.k]\ncommand = ['sh', '-c', '{script}; wait']"
+    ));
+    basin.submit("r1", "p", &[("t", "k", "")]).exits(0);
+    basin.until("r1", "logs t", |ran| ran.mentions("could not carry it out"));
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -173,6 +173,23 @@ impl Basin {
         settings.fleet = dir.join("own-fleet.toml");
         fs::write(&settings.fleet, fleet).unwrap();
         fs::write(dir.join("node.toml"), settings.to_toml().unwrap()).unwrap();
+    }
+
+    /// The file with this name in the working folder of one of the node's running tasks.
+    pub fn working_file(&self, node: &str, file: &str) -> Option<PathBuf> {
+        let dir = self.fleet.node(node).dir();
+        // The working folder is in memory, and shows only through the task's processes.
+        let slots: Vec<_> = fs::read_dir(dir.join("data/work")).ok()?.flatten().collect();
+        let is_slot = |work: &Path| {
+            slots.iter().any(|slot| work.ends_with(Path::new(&slot.file_name()).join("work")))
+        };
+        let folders = fs::read_dir("/proc").ok()?.flatten().map(|it| it.path().join("cwd"));
+        let ours = folders.filter(|it| fs::read_link(it).is_ok_and(|work| is_slot(&work)));
+        // Of the processes there, the warden is the one that lasts.
+        let is_warden = |it: &PathBuf| {
+            fs::read(it.with_file_name("comm")).is_ok_and(|name| name == b"corvid-warden\n")
+        };
+        ours.filter(is_warden).map(|it| it.join(file)).find(|it| it.exists())
     }
 
     pub fn restart(&self, node: &str) {

@@ -154,3 +154,20 @@ fn kinds_shows_how_far_a_rollout_has_come() {
     fleet.0.fleet.rejoin("r3");
     fleet.until_it_lists("r1", &["2 r1, r2 and r3 - -", "1 (earlier) r1, r2 and r3 - -"]);
 }
+
+/// It passes for as long as its bug shows.
+#[test]
+fn known_issue_a_file_that_no_run_opens_changes_unseen_through_a_hard_link() {
+    let fleet = Deployed::of(1, 1);
+    fleet.0.write("app/main", "#!/bin/sh\nstat -c %s ${0%/*}/a-word\n");
+    fleet.0.write("app/a-word", "one");
+    fleet.init("desk", 1, &kind(1));
+    fleet.copy("desk/bundles", "r1");
+    fleet.copy("desk/fleet.toml", "r1");
+    fs::hard_link(fleet.until_unpacked("r1", "one"), fleet.0.path("link")).unwrap();
+    let writable = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+    fs::set_permissions(fleet.0.path("link"), writable).unwrap();
+    assert_eq!(fleet.told_on("r1", "first"), "3\n");
+    fleet.0.write("link", "");
+    assert_eq!(fleet.told_on("r1", "second"), "0\n", "this is no longer a known issue");
+}
