@@ -144,8 +144,13 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
     let download =
         match download::open(client, &args.query(name), args.timeout, args.priority).await {
             Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
-                problem.message.push_str("; other nodes are asked for it, so try again later");
-                name_full_disk(client, output).await;
+                if has_failed(client, name).await {
+                    problem.message =
+                        format!("{name} has failed; see `corvid logs`, and then `corvid retry`");
+                } else {
+                    problem.message.push_str("; other nodes are asked for it, so try again later");
+                    name_full_disk(client, output).await;
+                }
                 return Err(problem.into());
             }
             opened => opened?,
@@ -206,6 +211,12 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
         output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
     }
     Ok(Exit::Done)
+}
+
+/// Whether the node knows that the task which makes this name has failed.
+async fn has_failed(client: &Client, name: &str) -> bool {
+    let why = client.why(&NameQuery { name: name.to_owned(), stale: true }).await;
+    why.is_ok_and(|why| why.answer.task.is_some_and(|task| task.state == TaskState::Failed))
 }
 
 /// Says so if it is for lack of room that data has not come. That is only a hint, so it cannot fail.

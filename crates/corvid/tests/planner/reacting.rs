@@ -77,3 +77,14 @@ impl Basin {
         self.run(node, "ls --json").names().iter().filter(|name| name.ends_with(end)).count()
     }
 }
+
+#[test]
+fn get_of_a_failed_task_does_not_advise_waiting() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("t", "exit 1", ""));
+    basin.until("l1", "why t --json", |ran| {
+        ran.code == 0 && ran.json()["answer"]["task"]["state"] == "failed"
+    });
+    let got = basin.run("l1", "get t --timeout 0s").exits(3).says("t has failed");
+    assert!(!got.mentions("try again later"), "{got:?}");
+}
