@@ -7,7 +7,6 @@ use corvid_core::ids::PlanId;
 use corvid_core::io::{Command, Order, Refusal, Reply};
 use corvid_core::ledger::deeds::{Act, Deed, MAX_AUTHOR_BYTES};
 use corvid_core::node::inspect::{Inspector, TaskReport};
-use corvid_formats::values::show_duration;
 use percent_encoding::percent_decode;
 
 use super::refusal::{Refused, Result, invalid};
@@ -90,7 +89,7 @@ pub fn describe(deed: &Deed, node: String, now_s: f64) -> corvid_api::Deed {
         Act::Withdraw => ("withdraw", format!("{tasks} withdrawn")),
         Act::Priority(priority) => ("priority", format!("{tasks} given priority {priority}")),
         Act::Deadline(span) => {
-            ("deadline", format!("{tasks} given the deadline {}", show_duration(span)))
+            ("deadline", format!("{tasks} given the deadline {}", words::span(view::seconds(span))))
         }
     };
     corvid_api::Deed {

@@ -78,3 +78,11 @@ fn a_task_names_the_cancel_that_stopped_it_and_not_a_wider_one_after_that() {
         basin.run("l1", &format!("why t/{task}")).says(&format!("cancelled by {author}"));
     }
 }
+
+#[test]
+fn an_orders_deadline_is_spelt_as_other_spans_are() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("t", "true", "inputs = ['none']"));
+    basin.run("l1", "amend p --deadline 30m --author geology").exits(0);
+    basin.run("l1", "status p").says("given the deadline 30m by geology");
+}
