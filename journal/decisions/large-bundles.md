@@ -54,3 +54,22 @@ One thing is seen later than before: a write that gives no event, to a file that
 | **Those digests as figures of the node's profile** | About 11 bytes for each program. The profile is written again when they change |
 
 A digest can be read only by a node that knows the version. So a node on an earlier version of a kind without a bundle shows only as lacking the latest.
+
+## Rot
+
+A model that tested bundles changed an unpacked file through a mapping whose page was already dirty, which keeps the file's times, as rot does.
+Wrong results were then accepted until the node restarted, since a hash counted for as long as the times stood. Installed programs went through the same cache.
+
+| Option | Verdict |
+| --- | --- |
+| Hash after every run | No window, but a tiny task pays for the whole bundle |
+| Hash with the store's scrub | Up to 7 sols of wrong results |
+| Hash only the files that a run opened | A shorter window, but the recipe has one hash for each folder, and none for a file |
+| **A hash counts for 100 times as long as it took** | About 1% of a thread for each busy kind, and nothing for an idle one |
+
+Only the last was built, and its cost is reckoned, not measured. A run that ends after the hash has expired waits for a new one, so every run that is longer than the window is checked.
+A failed run waits too, or rot would use up a task's attempts. The window is an hour at most, since a node can be paused while it hashes.
+The times are compared after the hash: otherwise a run could read rot, and then pass on the files that another run's find had restored.
+
+Results that were accepted within the window stay. The hash reads through the page cache, as runs do, so rot under a cached page is found only once that page is read from the disk again.
+The same window now bounds a change through a hard link to a file that no run opens.

@@ -273,10 +273,15 @@ async fn run(
     taken.lock().take();
     // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
     tokio::task::yield_now().await;
-    // A shell reads its script as it goes, and any program can be swapped just before it starts.
-    let has_changed = !programs.is_unchanged(&job.kind, program);
-    let may_write = handle.settings().sandbox == Some(false);
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
+    // This comes first, so that the next check notices a program that was restored meanwhile.
+    let has_rotted = has_ended && programs.is_hash_due(&job.kind) && {
+        let (programs, kind) = (programs.clone(), job.kind.clone());
+        on_disk(u64::MAX, move || programs.has_rotted(&kind)).await
+    };
+    // A shell reads its script as it goes, and any program can be swapped just before it starts.
+    let has_changed = !programs.is_unchanged(&job.kind, program) || has_rotted;
+    let may_write = handle.settings().sandbox == Some(false);
     if may_write && has_ended && programs.spoils_itself(&job.name, has_changed) {
         outcome = Outcome::Failed(WRITES_ITSELF.to_owned());
     } else if has_changed {

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use corvid_core::fleet::Kind;
 use corvid_formats::BUNDLE;
@@ -23,6 +24,10 @@ use crate::vouches::Vouches;
 const VIEWS: [&str; 5] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
 /// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
 const MOST_SPOILT_RUNS: u32 = 3;
+/// Rot leaves a file's identity alone, so a hash counts only for this many times as long as it took.
+const HASH_LIFE_FACTOR: u32 = 100;
+/// A node may have been paused while it hashed.
+const LONGEST_HASH_LIFE: Duration = Duration::from_secs(3600);
 
 /// As a charter gives it.
 pub fn hash(path: &Path) -> Option<String> {
@@ -81,6 +86,12 @@ pub struct Baseline {
     turn: Turn,
 }
 
+/// A program's files, when their bytes were last found to be right.
+struct Verified {
+    identities: Identities,
+    expires: Instant,
+}
+
 /// Judges the programs of one start, and notices one that is replaced under the running node, as
 /// when the next version is copied ahead of its charter.
 pub struct Guard {
@@ -88,8 +99,9 @@ pub struct Guard {
     pub vouches: Vouches,
     /// Why each kind that this start leaves to other nodes cannot run here.
     pub absences: BTreeMap<String, String>,
-    /// The files of each program, when they were last found to be right.
-    verified: Mutex<BTreeMap<String, Identities>>,
+    verified: Mutex<BTreeMap<String, Verified>>,
+    /// Held while a hash is renewed, so that runs which end together share one.
+    renewing: Mutex<()>,
     /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
     /// Only a watch can tell that from a write, and watches are too scarce for every run.
     restless: Mutex<BTreeSet<String>>,
@@ -102,7 +114,8 @@ pub struct Guard {
 impl Guard {
     pub fn new(charter: Arc<Charter>, vouches: Vouches) -> Self {
         let (absences, verified, restless, spoilt, refused, lookout) = Default::default();
-        Self { charter, vouches, absences, verified, restless, spoilt, refused, lookout }
+        let renewing = Mutex::default();
+        Self { charter, vouches, absences, verified, renewing, restless, spoilt, refused, lookout }
     }
 
     /// A signed hash is of the program alone.
@@ -141,9 +154,38 @@ impl Guard {
         {
             return Some(cause.into());
         }
-        if self.verified.lock().get(name) == Some(identities) {
+        if self.verified.lock().get(name).is_some_and(|it| it.identities == *identities) {
             return None;
         }
+        self.verify(name, kind, identities.clone())
+    }
+
+    /// Hashes the program, and remembers the verdict. The identities must be from before the call.
+    fn verify(&self, name: &str, kind: &Kind, identities: Identities) -> Option<String> {
+        let began = Instant::now();
+        let flaw = self.flaw(name, kind);
+        let expires = began + (began.elapsed() * HASH_LIFE_FACTOR).min(LONGEST_HASH_LIFE);
+        match flaw {
+            None => self.verified.lock().insert(name.to_owned(), Verified { identities, expires }),
+            Some(_) => self.verified.lock().remove(name),
+        };
+        flaw
+    }
+
+    /// Whether a run that ends now must ask [`has_rotted`](Self::has_rotted) before it counts.
+    pub fn is_hash_due(&self, name: &str) -> bool {
+        self.charter.fleet.kinds.get(name).is_some_and(|kind| kind.command.is_some())
+            && self.verified.lock().get(name).is_none_or(|it| it.expires <= Instant::now())
+    }
+
+    /// Hashes the program again if that is due, which may take long.
+    pub fn has_rotted(&self, name: &str) -> bool {
+        let _turn = self.renewing.lock();
+        self.is_hash_due(name)
+            && self.verify(name, &self.charter.fleet.kinds[name], self.identities(name)).is_some()
+    }
+
+    fn flaw(&self, name: &str, kind: &Kind) -> Option<String> {
         let bundle = self.charter.terms.bundles.get(name);
         if let Some(cause) = bundle.and_then(|bundle| self.charter.depot.examine(bundle)) {
             return Some(cause.into());
@@ -181,7 +223,6 @@ impl Guard {
         } else {
             return Some(format!("nobody has vouched for this version of its program; {cure}"));
         }
-        self.verified.lock().insert(name.to_owned(), identities.clone());
         None
     }
 
@@ -250,12 +291,35 @@ impl Guard {
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::time::{Duration, SystemTime};
+    use std::time::SystemTime;
 
     use corvid_formats::Source;
 
     use super::*;
     use crate::charter::tests::fleet_text;
+
+    /// Its first case passes for as long as rot can go unseen.
+    #[test]
+    fn known_issue_rot_in_a_program_is_found_only_once_its_hash_has_expired() {
+        let dir = tempfile::tempdir().unwrap();
+        let text = fleet_text(&["a"], "[kind.k]\ncommand=['./p']");
+        let mut charter =
+            Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
+        charter.terms.programs.insert("k".into(), blake3::hash(b"one").to_string());
+        let guard = Guard::new(Arc::new(charter), Vouches::default());
+        fs::write(dir.path().join("p"), "one").unwrap();
+        assert!(!guard.has_rotted("k"));
+
+        fs::write(dir.path().join("p"), "rot").unwrap();
+        for (life, is_found) in [(LONGEST_HASH_LIFE, false), (Duration::ZERO, true)] {
+            let (identities, expires) = (guard.identities("k"), Instant::now() + life);
+            guard.verified.lock().insert("k".into(), Verified { identities, expires });
+            for _ in ["the run that finds it", "one that ends later"] {
+                assert_eq!(guard.has_rotted("k"), is_found);
+            }
+            assert_eq!(guard.allows("k", &guard.identities("k")), !is_found);
+        }
+    }
 
     #[test]
     fn a_program_that_changes_under_a_running_node_is_noticed() {

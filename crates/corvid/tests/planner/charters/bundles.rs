@@ -1,7 +1,9 @@
 //! A kind's folders travel over the links, and only as far as they have changed.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 
 use corvid_core::ids::Hash;
 
@@ -46,6 +48,14 @@ impl Deployed {
         );
         self.until(node, "submit p.toml", |_| true);
         self.until(node, &format!("get {name} --stale"), |_| true).out
+    }
+
+    /// Runs task after task, since one that ends while the last hash still counts may miss a change.
+    fn until_told(&self, node: &str, word: &str) {
+        let runs = std::cell::Cell::new(0);
+        self.until(node, "nodes --stale", |_| {
+            self.told_on(node, &format!("later{}", runs.replace(runs.get() + 1))) == word
+        });
     }
 
     /// Until the node lists these versions, each with the nodes that have it and those that lack it.
@@ -142,6 +152,42 @@ fn a_file_that_is_edited_under_the_running_node_gives_no_result() {
     assert_eq!(fleet.told_on("r3", "second"), "one");
 }
 
+/// Maps a file, and copies each three bytes of its input there. Of writes to a page that stays
+/// dirty, only the first changes the file's times.
+const ROT: &str = "
+import mmap, os, sys
+mapped = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+while word := os.read(0, 3):
+    mapped[:] = word
+    os.write(1, b'.')
+";
+
+#[test]
+fn a_file_that_rots_under_the_running_node_is_restored() {
+    let fleet = Deployed::of(1, 1);
+    fleet.0.write("app/main", "#!/bin/sh\ncat ${0%/*}/a-word\n");
+    fleet.0.write("app/a-word", "one");
+    fleet.init("desk", 1, &kind(1));
+    fleet.copy("desk/bundles", "r1");
+    fleet.copy("desk/fleet.toml", "r1");
+    let file = fleet.until_unpacked("r1", "one");
+    fs::set_permissions(&file, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-c", ROT]).arg(&file).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut python = python.spawn().unwrap();
+    let mut write = |word: &[u8]| {
+        python.stdin.as_mut().unwrap().write_all(word).unwrap();
+        python.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    };
+    write(b"one");
+    assert_eq!(fleet.told_on("r1", "first"), "one");
+    write(b"rot");
+    assert!(python.wait().unwrap().success());
+
+    fleet.until_told("r1", "one");
+    assert_eq!(fs::read_to_string(file).unwrap(), "one");
+}
+
 #[test]
 fn kinds_shows_how_far_a_rollout_has_come() {
     let fleet = Deployed::of(3, 3);
@@ -155,9 +201,8 @@ fn kinds_shows_how_far_a_rollout_has_come() {
     fleet.until_it_lists("r1", &["2 r1, r2 and r3 - -", "1 (earlier) r1, r2 and r3 - -"]);
 }
 
-/// It passes for as long as its bug shows.
 #[test]
-fn known_issue_a_file_that_no_run_opens_changes_unseen_through_a_hard_link() {
+fn a_file_that_no_run_opens_is_restored_after_a_change_through_a_hard_link() {
     let fleet = Deployed::of(1, 1);
     fleet.0.write("app/main", "#!/bin/sh\nstat -c %s ${0%/*}/a-word\n");
     fleet.0.write("app/a-word", "one");
@@ -169,5 +214,5 @@ fn known_issue_a_file_that_no_run_opens_changes_unseen_through_a_hard_link() {
     fs::set_permissions(fleet.0.path("link"), writable).unwrap();
     assert_eq!(fleet.told_on("r1", "first"), "3\n");
     fleet.0.write("link", "");
-    assert_eq!(fleet.told_on("r1", "second"), "0\n", "this is no longer a known issue");
+    fleet.until_told("r1", "3\n");
 }
