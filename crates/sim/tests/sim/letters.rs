@@ -354,3 +354,24 @@ fn posting_before_the_sync_is_caught() {
     let found = violations_with_slow_syncs();
     assert!(found.iter().any(|it| it.contains("saved: ")), "{found:?}");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_letter_whose_writer_has_since_lost_its_disk_reads_as_saved_until_the_repair() -> Outcome {
+        let sky = Sky::default().down(0, 10 * MINUTE).both(5 * HOUR, 9 * HOUR);
+        let mut world = sky.script().start();
+        let [mars, earth] = ends(&world);
+        world.put_now(mars, "raw/0", MB)?;
+        world.run_until(15 * MINUTE)?;
+        world.inject(mars, FaultKind::Wipe { lasting: MINUTE });
+        assert!(!has(&world, earth, "raw/0"));
+        world.run_until(HOUR)?;
+        assert!(world.audit().was_saved("raw/0"), "this is no longer a known issue");
+        assert!(!has(&world, mars, "raw/0"));
+        world.run_until(10 * HOUR)?;
+        assert!(has(&world, mars, "raw/0"));
+        Ok(())
+    }
+}
