@@ -191,6 +191,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A lander that was met once is no way up](bugs/lapsed-links-are-no-way-up.md)
 - [A last copy waited 29 hours for a lander (K13)](bugs/k13-a-last-copy-waited-for-a-lander.md)
 - [A late retry was misjudged on a node that knew no later repeat](bugs/late-retry-of-repeat-misjudged.md)
+- [A letter from a disk that is lost reads as saved](bugs/saved-by-a-letter-from-a-lost-disk.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
 - [A lost plan stopped every release](bugs/lost-plan-blocks-all-releases.md)

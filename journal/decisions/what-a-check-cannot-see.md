@@ -15,7 +15,13 @@ before its first check was never traced, since it never seemed to have started u
 | A check finds a step stopped | It was paused, unless the tracer saw the task send that signal. The follower had read the state already |
 | The first process is paused after the last check, and ends | `waitid` forgets a pause once the process has ended. The `SIGCHLD` that is pending in the warden does not, so that is read too. It costs a run three system calls |
 
-The price: a program that keeps an untraced step of its own stopped needs `suspendable`. The log says so.
+The first row took a task's own `SIGSTOP` of a young step for a pause. A tester that is a model found that on real nodes, and `no_signal_cuts_a_write_short` failed under load.
+To make such a run only unsure would not do, since two pauses can cut a write at the same place. So a step that is found stopped is now traced until it goes on, and the sender of the `SIGCONT` decides.
+
+That hung the same test. Each `SIGCONT` halts a traced process once more, before any signal is delivered. Beside a loop of `kill -STOP` and `kill -CONT` the step
+made 4.6 million context switches and no progress. Any traced step was open to this. The tracer now reads the signals that are still pending, and lets go of a step that the task stops again before it could run.
+
+The price that is left: a program needs `suspendable` if it stops a young step and never lets it go on, or stops one where nothing can be traced.
 
 ## Steps that no check finds
 

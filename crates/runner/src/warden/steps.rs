@@ -145,7 +145,7 @@ impl Follower {
                 match Pid::from_raw(number.abs()) {
                     _ if number == QUESTION => {
                         let killed = if self.are_undisturbed() { 0 } else { MAY_BE_KILLED };
-                        let paused = if self.tracer.saw_pause { PAUSED } else { 0 };
+                        let paused = if self.tracer.saw_pause() { PAUSED } else { 0 };
                         warden.write_all(&[killed | paused])?
                     }
                     None => self.note_reaped(),

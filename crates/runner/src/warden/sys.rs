@@ -254,7 +254,8 @@ pub enum Trace {
     Deliver(c_int),
     /// Until it gets `SIGCONT`, as if it were not traced.
     LeaveStopped,
-    End,
+    /// Lets it go on untraced, with this signal or with none for 0.
+    End(c_int),
 }
 
 /// Gives whether that was done. The process may be gone, or have another tracer.
@@ -264,7 +265,7 @@ pub fn trace(process: Pid, step: Trace) -> bool {
         Trace::Interrupt => (libc::PTRACE_INTERRUPT, 0),
         Trace::Deliver(signal) => (libc::PTRACE_CONT, signal),
         Trace::LeaveStopped => (libc::PTRACE_LISTEN, 0),
-        Trace::End => (libc::PTRACE_DETACH, 0),
+        Trace::End(signal) => (libc::PTRACE_DETACH, signal),
     };
     // SAFETY: these requests take a number, and touch no memory.
     unsafe { libc::ptrace(request, process.as_raw_pid(), 0usize, number as usize) == 0 }
@@ -278,9 +279,29 @@ pub fn sender_of_signal(process: Pid) -> Option<i32> {
         let mut info: libc::siginfo_t = mem::zeroed();
         let result =
             libc::ptrace(libc::PTRACE_GETSIGINFO, process.as_raw_pid(), 0usize, &raw mut info);
-        let is_sent = [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL].contains(&info.si_code);
-        (result == 0 && is_sent).then(|| info.si_pid().max(0))
+        sender(&info).filter(|_| result == 0)
     }
+}
+
+/// The first few signals that wait for a traced process which has stopped, each with its sender.
+pub fn pending_signals(process: Pid) -> Vec<(c_int, Option<i32>)> {
+    const MOST: usize = 8;
+    const PEEKSIGINFO_SHARED: u32 = 1;
+    let range =
+        libc::ptrace_peeksiginfo_args { off: 0, flags: PEEKSIGINFO_SHARED, nr: MOST as i32 };
+    // SAFETY: they hold only numbers, and the request fills at most as many as `range` asks for.
+    unsafe {
+        let mut infos: [libc::siginfo_t; MOST] = mem::zeroed();
+        let (request, pid) = (libc::PTRACE_PEEKSIGINFO, process.as_raw_pid());
+        let count = libc::ptrace(request, pid, &raw const range, infos.as_mut_ptr()).max(0);
+        infos[..count as usize].iter().map(|it| (it.si_signo, sender(it))).collect()
+    }
+}
+
+fn sender(info: &libc::siginfo_t) -> Option<i32> {
+    let is_sent = [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL].contains(&info.si_code);
+    // SAFETY: a signal with one of these codes has that field.
+    is_sent.then(|| unsafe { info.si_pid() }.max(0))
 }
 
 /// Enters new namespaces, or takes a copy of the table of descriptors.

@@ -29,28 +29,40 @@ pub struct Tracer {
     /// The signals that each step has had from other processes of the task.
     from_task: HashMap<Pid, HashSet<i32>>,
     has_doubt: bool,
-    /// Whether a step has stopped, and the task was not seen to stop it.
-    pub saw_pause: bool,
+    /// Whether an outsider has stopped a step, or one that cannot be traced was found stopped.
+    saw_pause: bool,
+    /// Those that nobody was seen to stop. Each is traced until the task lets it go on.
+    found_stopped: HashSet<Pid>,
 }
 
 impl Tracer {
     /// Only in a PID namespace of the task's own does an outsider have no id.
     pub fn trace(&mut self, step: Pid) {
-        if self.traced.contains(&step) {
+        if self.is_held(step) {
             return;
         }
         let Some(before) = Stat::of(step) else { return };
-        self.saw_pause |= before.is_stopped;
-        let is_traceable = getppid() == Some(Pid::INIT) && bears_tracing(&before);
-        if !is_traceable || !sys::trace(step, Trace::Begin) {
-            return;
-        }
-        // It may have loaded another program just before.
-        if Stat::of(step).is_some_and(|it| it.stack_at == before.stack_at) {
+        let may_trace =
+            getppid() == Some(Pid::INIT) && (before.is_stopped || bears_tracing(&before));
+        if !may_trace || !sys::trace(step, Trace::Begin) {
+            self.saw_pause |= before.is_stopped;
+        } else if before.is_stopped {
+            self.found_stopped.insert(step);
+        } else if Stat::of(step).is_some_and(|it| it.stack_at == before.stack_at) {
             self.traced.insert(step);
         } else {
+            // It has loaded another program just before.
             sys::trace(step, Trace::Interrupt);
         }
+    }
+
+    fn is_held(&self, step: Pid) -> bool {
+        self.traced.contains(&step) || self.found_stopped.contains(&step)
+    }
+
+    /// Whether a step has stopped, and the task was seen neither to stop it nor to let it go on.
+    pub fn saw_pause(&self) -> bool {
+        self.saw_pause || !self.found_stopped.is_empty()
     }
 
     pub fn came_from_task(&self, step: Pid, signal: i32) -> bool {
@@ -59,6 +71,7 @@ impl Tracer {
 
     /// Call it once the step is reaped, since its id may come again.
     pub fn forget(&mut self, step: Pid) {
+        self.saw_pause |= self.found_stopped.remove(&step);
         self.from_task.remove(&step);
         self.traced.remove(&step);
     }
@@ -78,24 +91,46 @@ impl Tracer {
             let next = match status.as_raw() >> 16 {
                 0 => {
                     self.note(step, signal);
-                    Trace::Deliver(signal)
+                    if self.is_held(step) { Trace::Deliver(signal) } else { Trace::End(signal) }
+                }
+                libc::PTRACE_EVENT_STOP if self.is_left_to_task(step) => {
+                    self.traced.remove(&step);
+                    self.found_stopped.remove(&step);
+                    Trace::End(0)
                 }
                 libc::PTRACE_EVENT_STOP if signal != SIGTRAP => {
-                    self.saw_pause |= !self.came_from_task(step, signal);
+                    if !self.came_from_task(step, signal) {
+                        self.found_stopped.insert(step);
+                    }
                     Trace::LeaveStopped
                 }
-                libc::PTRACE_EVENT_STOP if self.traced.contains(&step) => Trace::Deliver(0),
+                libc::PTRACE_EVENT_STOP if self.is_held(step) => Trace::Deliver(0),
                 _ => {
                     self.traced.remove(&step);
-                    Trace::End
+                    self.saw_pause |= self.found_stopped.remove(&step);
+                    Trace::End(0)
                 }
             };
             sys::trace(step, next);
         }
     }
 
+    /// Whether the task has let a step that was found stopped go on, or stops one again before it could
+    /// run. Each `SIGCONT` halts a traced step once more, so such a step would never get any further.
+    fn is_left_to_task(&self, step: Pid) -> bool {
+        sys::pending_signals(step).into_iter().any(|(signal, sender)| {
+            let goes_on = signal == SIGCONT && self.found_stopped.contains(&step);
+            sender.is_some_and(|it| it > 0) && (goes_on || STOPS.contains(&signal))
+        })
+    }
+
     fn note(&mut self, step: Pid, signal: i32) {
-        match sys::sender_of_signal(step).map(Pid::from_raw) {
+        let sender = sys::sender_of_signal(step).map(Pid::from_raw);
+        // A stop signal discards a `SIGCONT` that is pending.
+        if (signal == SIGCONT || STOPS.contains(&signal)) && self.found_stopped.remove(&step) {
+            self.saw_pause |= sender.flatten().is_none();
+        }
+        match sender {
             Some(None) if STOPS.contains(&signal) => self.saw_pause = true,
             Some(None) if signal != SIGCONT => self.has_doubt = true,
             _ if HARMLESS.contains(&signal) => {

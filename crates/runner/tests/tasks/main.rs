@@ -138,6 +138,7 @@ fn main() -> ExitCode {
         pauses: [
             a_run_that_somebody_else_pauses_gives_no_result,
             a_pause_of_an_untraced_step_gives_no_result,
+            a_task_may_stop_a_young_step_of_its_own_and_let_it_go_on,
             a_pause_that_began_before_a_check_found_its_step_gives_no_result,
             a_pause_of_the_first_process_after_the_last_check_gives_no_result,
             a_run_during_which_the_clock_leaps_gives_no_result,

@@ -171,3 +171,20 @@ pub async fn a_run_that_its_node_suspends_stays_sure() {
     };
     assert_eq!(sure(tokio::join!(run, steer).0), b"last\n");
 }
+
+pub async fn a_task_may_stop_a_young_step_of_its_own_and_let_it_go_on() {
+    let rig = Rig::new();
+    let (root, go) = (rig.root.path(), rig.path("go"));
+    let step = r#"perl -e 'kill "STOP", $$; print "step\n"'"#;
+    let program = bash(&format!("{step} & {}; kill -CONT $!; wait; echo last", awaiting(&go)));
+    let onlooker = async {
+        let warden = warden_of_waiting_task(root).await;
+        let stat = until_found(root, "perl").await.join("stat");
+        let is_stopped = || fs::read_to_string(&stat).unwrap().to_lowercase().contains(") t ");
+        until("the step has stopped", is_stopped).await;
+        patrols_pass(&warden, root).await;
+        fs::write(&go, "").unwrap();
+    };
+    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), onlooker);
+    assert_eq!(sure(outcome), b"step\nlast\n");
+}
