@@ -32,5 +32,23 @@ The audit is unchanged.
 ## Cost and what is left
 
 - It binds only where the packs under way are over a thirty-second of the disk. There, a disk that is full of released data takes large packs one at a time, and a slow link holds up a quick one.
-- Such a disk keeps one large partial pack. Two senders whose contacts are both too short for a pack drive out each other's part.
 - Where the file system is smaller than `storage`, its margin is still cleared with all reserved room counted.
+
+## Transfers that were undone for ever
+
+As first built, the rule could keep raw data from ever being saved. A model that tested it ran real nodes, with landers of 60 MB that were full of released data:
+
+| Case | Before the rule | With it |
+| --- | --- | --- |
+| Two rovers take turns. Each contact carries over a third of a pack of 8 MB | Both saved in 6 contacts | Neither in 20 |
+| One rover's pack needs 6 s, and the lander puts 2.5 MB every 3 s | Saved within 9 s | Not in 36 s |
+
+Now a node remembers which packs it gave up under the rule. Of those that it gave up twice, the earliest that is still coming is *shielded*: the rule neither counts it nor gives it up.
+A pack stops coming when nobody has sent it for a `silence`. So one transfer always gains ground, however many senders there are.
+
+| Option, argued and not built | Why not |
+| --- | --- |
+| Always keep one idle part, as before | Released data would go for a second pack after every cut, also if no byte of it had come |
+| Put newcomers off while a part lies idle, as letters do | A rover in contact would wait for an absent one |
+
+The cost is two wasted tries for each such pack, and then the room of one more pack. The audit does not excuse that room. A restart forgets the count, so a lander that restarts between most contacts can still undo them all.

@@ -3,6 +3,8 @@
 //! A transfer has all its room set aside when it is asked for. It may then queue for hours, or be cut
 //! for good. A released pack may be the last copy of something that is pinned out of reach. So one goes
 //! only while the room that is set aside is *modest*: that of one pack, and a small share of the disk.
+//!
+//! That alone could undo the same transfers for ever. So one that it has undone twice is *shielded*.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -10,7 +12,7 @@ use std::collections::VecDeque;
 use super::Storage;
 use super::intake::{Incoming, Source};
 use super::room::Tenant;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, PackId};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::pack::SharedManifest;
@@ -18,6 +20,10 @@ use crate::wire::Outcome;
 
 /// Further consignments are put off.
 const MOST_QUEUED: usize = 1024;
+/// So many packs that were given up are remembered.
+const MOST_SETBACKS: usize = 1024;
+/// A pack that was given up only once mostly had no bytes here.
+const SETBACKS_TO_SHIELD: u8 = 2;
 
 /// The consignments that wait for fetches to end, in the order of their turns. They have no answer yet,
 /// so to their senders the link only seems slow.
@@ -26,6 +32,8 @@ pub struct Queue {
     waiting: VecDeque<(Turn, Source, SharedManifest)>,
     /// The size of the packs that were being fetched when the first was last tried.
     tried_behind: Option<u64>,
+    /// How often each pack was given up to spare released data, in the order of the first times.
+    setbacks: VecDeque<(PackId, u8)>,
 }
 
 /// Whether the pack is urgent, and its rank.
@@ -34,6 +42,16 @@ type Turn = (Reverse<bool>, u64);
 impl Queue {
     pub fn forget(&mut self, peer: NodeId) {
         self.waiting.retain(|(_, source, _)| source.peer != peer);
+    }
+
+    fn note_setback(&mut self, pack: PackId) {
+        match self.setbacks.iter_mut().find(|(known, _)| *known == pack) {
+            Some((_, count)) => *count = count.saturating_add(1),
+            None => self.setbacks.push_back((pack, 1)),
+        }
+        if self.setbacks.len() > MOST_SETBACKS {
+            self.setbacks.pop_front();
+        }
     }
 }
 
@@ -48,6 +66,19 @@ impl Storage {
         let (sum, largest) =
             sizes.fold((bytes, bytes), |(sum, most), it| (sum.saturating_add(it), most.max(it)));
         sum - largest <= self.share_of_partials(cx)
+    }
+
+    /// Whether the pack has room set aside, and has been sent lately.
+    fn is_coming(&self, cx: &Context, pack: PackId) -> bool {
+        self.incoming.get(&pack).is_some_and(|it| {
+            !it.is_abandoned && (it.from.is_some() || cx.now - it.since < cx.fleet.silence)
+        })
+    }
+
+    /// There is one at a time, and no later one takes its place while it is coming.
+    fn shielded(&self, cx: &Context) -> Option<PackId> {
+        let undone = self.queue.setbacks.iter().filter(|(_, count)| *count >= SETBACKS_TO_SHIELD);
+        undone.map(|&(pack, _)| pack).find(|&pack| self.is_coming(cx, pack))
     }
 }
 
@@ -83,7 +114,7 @@ impl StorageMut<'_> {
 
     /// Takes up the queued consignments, as far as the first that must still wait.
     pub fn take_up_queued(&mut self) {
-        let Queue { waiting, tried_behind } = &self.storage.queue;
+        let Queue { waiting, tried_behind, .. } = &self.storage.queue;
         if waiting.is_empty() || *tried_behind == Some(self.storage.fetching_bytes()) {
             return;
         }
@@ -96,7 +127,7 @@ impl StorageMut<'_> {
             waiting.pop_front();
         }
         let tried_behind = (!waiting.is_empty()).then(|| self.storage.fetching_bytes());
-        self.storage.queue = Queue { waiting, tried_behind };
+        (self.storage.queue.waiting, self.storage.queue.tried_behind) = (waiting, tried_behind);
     }
 
     /// The released packs, and the part of the cache that goes only after them.
@@ -107,17 +138,29 @@ impl StorageMut<'_> {
     /// Gives up transfers until their room, with `bytes` more, is modest. Fetches go first, since the
     /// latest has most likely yet to begin.
     pub(super) fn cut_reservations(&mut self, bytes: u64, pressed: impl Fn(&Self) -> bool + Copy) {
-        let me = self.cx.me;
+        if !pressed(self) {
+            return;
+        }
+        let (me, shielded) = (self.cx.me, self.storage.shielded(self.cx));
+        let may_go = |it: &Incoming| Some(it.manifest.id) != shielded;
+        let is_fetch = |it: &Incoming| may_go(it) && it.from.is_some();
+        let packs = self.storage.incoming.keys().copied();
+        let coming = Vec::from_iter(packs.filter(|&it| self.storage.is_coming(self.cx, it)));
         self.abandon_fetches_while(
-            |it| it.from != Some(me),
-            |this| pressed(this) && !this.storage.is_modest(this.cx, bytes, |it| it.from.is_some()),
+            |it| may_go(it) && it.from != Some(me),
+            |this| pressed(this) && !this.storage.is_modest(this.cx, bytes, is_fetch),
         );
         self.drop_partials_while(
-            |_, _| true,
+            |_, manifest| Some(manifest.id) != shielded,
             |this| {
-                let is_modest = || this.storage.is_modest(this.cx, bytes, |_| true);
+                let is_modest = || this.storage.is_modest(this.cx, bytes, may_go);
                 pressed(this) && (this.has_ample_partials() || !is_modest())
             },
         );
+        for pack in coming {
+            if !self.storage.is_coming(self.cx, pack) {
+                self.storage.queue.note_setback(pack);
+            }
+        }
     }
 }

@@ -88,6 +88,38 @@ fn transfers_that_had_to_queue_all_arrive_and_take_only_their_own_room() -> Outc
     Ok(())
 }
 
+/// A pack needs three contacts.
+#[test]
+fn senders_that_take_short_turns_do_not_undo_each_other_for_good() -> Outcome {
+    for senders in [2, 3] {
+        let (mut world, [near, _]) = landers_with(Script::new(), 24)?;
+        let rovers = world.ids(SENDERS);
+        for &rover in rovers[..senders].iter().cycle().take(12 * senders) {
+            world.connect(rover, near, SLOW);
+            world.run_for(9 * MINUTE)?;
+            world.cut(rover, near);
+            world.run_for(10 * MINUTE)?;
+        }
+        assert_eq!(count(&world, near, "new"), senders);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_landers_own_puts_do_not_undo_a_slow_transfer_for_good() -> Outcome {
+    let (mut world, [near, _]) = landers_with(Script::new(), 24)?;
+    let [rover] = world.ids(["rover-1"]);
+    world.connect(rover, near, SLOW);
+    for k in 0..12 {
+        world.run_for(10 * MINUTE)?;
+        world.put_now(near, &format!("own/{k}"), PACK)?;
+    }
+    assert_eq!(count(&world, near, "new"), 1);
+    audited(world);
+    Ok(())
+}
+
 #[test]
 fn a_restart_makes_no_lander_hand_its_tokens_to_a_rover() -> Outcome {
     let awaited = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['never']\nruntime = '10s'\n\
