@@ -33,3 +33,11 @@ again, as one with an old disk may.
 any needed it, that clock is timed from zero, and the wait is longer by the minter's uptime.
 
 **Tests.** crates/core/tests/nodes/definitions/tokenless.rs. All three fail without the rule, and the first also fails if the clock is not kept. The four seeds pass.
+
+## A question made a distant lander presume
+
+A model that tested this on real nodes of a large fleet asked a cut-off lander for the `status` of another basin's plan. A question makes a lander follow the plan, and following was enough to presume.
+So 20 tasks that had been accepted, or in another run cancelled, went from `unknown` to `waiting` and "will miss", and after 16 hours that basin ran all the cancelled ones.
+
+A node now presumes only if it minted the plan, has a lead input, or would follow the plan anyway for its homes or witnesses.
+A distant plan whose tasks have no inputs therefore still waits for its own basin, even if a plan here reads its results.

@@ -15,7 +15,7 @@ use super::region::{Region, neighbours};
 use super::scope::{Gain, Scope};
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
-use crate::ledger::{Change, Ledger, SeriesId, ShardKey};
+use crate::ledger::{Change, Header, Ledger, SeriesId, ShardKey};
 
 /// A rover is remote if it waits this long for a carrier. It then relies on the rovers that it
 /// meets [`RELIANCE`] times as soon.
@@ -69,6 +69,11 @@ impl super::Sync {
             interest.rovers = rovers();
         }
     }
+}
+
+fn is_nearby(header: &Header, local: &NodeSet, near: &NodeSet) -> bool {
+    header.homes.iter().any(|&node| local.contains(node))
+        || header.witnesses.iter().any(|&node| near.contains(node))
 }
 
 impl Interest {
@@ -204,6 +209,12 @@ impl Interest {
             || self.carrier.as_ref().is_some_and(|carrier| carrier.region.nodes.contains(node))
     }
 
+    /// Whether it takes the plan for its homes or witnesses, with no other cause.
+    pub fn is_nearby(&self, header: &Header) -> bool {
+        let local = self.carrier.as_ref().map_or(&self.scope.near, |it| &it.region.nodes);
+        is_nearby(header, local, &self.scope.near)
+    }
+
     fn may_yet_ferry(&self) -> bool {
         self.carrier.is_none() && !self.scope.ferries
     }
@@ -230,10 +241,7 @@ impl Interest {
             self.steps.push(Step::Ferries);
         }
         let concerns = |plan: &PlanId| {
-            ledger.header(*plan).is_some_and(|header| {
-                header.homes.iter().any(|&node| local.contains(node))
-                    || header.witnesses.iter().any(|&node| self.scope.near.contains(node))
-            })
+            ledger.header(*plan).is_some_and(|it| is_nearby(it, &local, &self.scope.near))
         };
         let concerning: Vec<_> = self.foreign.extract_if(.., concerns).collect();
         for plan in concerning {

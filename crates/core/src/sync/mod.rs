@@ -53,7 +53,7 @@ use self::session::Session;
 use self::sweeps::{Sweep, SweepSet, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
-use crate::ledger::{Change, Ledger, Shard, ShardKey};
+use crate::ledger::{Change, Header, Ledger, Shard, ShardKey};
 use crate::limits::Limits;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -225,6 +225,11 @@ impl Sync {
 
     pub fn takes_plan(&self, plan: PlanId) -> bool {
         self.interest.as_ref().is_none_or(|interest| interest.scope.plans.contains(&plan))
+    }
+
+    /// Whether this node has to do with the plan's homes or witnesses, as all have in a small fleet.
+    pub fn is_nearby(&self, header: &Header) -> bool {
+        self.interest.as_ref().is_none_or(|interest| interest.is_nearby(header))
     }
 
     /// Has a lander or archive take a plan that a client asks about.

@@ -51,9 +51,10 @@ impl Plans {
 
 impl PlansMut<'_> {
     pub fn presume_lacked_tokens(&mut self) {
-        let doubtful = self.plans.open().filter(|&(plan, known)| {
+        // A distant plan is taken for as little as a client's question, and may have ended long ago.
+        let doubtful = self.plans.open().filter(|&(_, known)| {
             known.tokens != Tokens::All
-                && (self.cx.sync.takes_plan(plan)
+                && (self.cx.sync.is_nearby(&known.header)
                     || known.has_any_lead()
                     || minters(known).any(|it| it == self.cx.me))
         });

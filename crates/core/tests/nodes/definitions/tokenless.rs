@@ -109,3 +109,18 @@ fn in_a_large_fleet_the_inputs_keepers_take_the_plan_up_once_its_minter_is_silen
     let has_run = |bench: &Bench, index| bench.runs.keys().any(|it| it.0 == TaskId { plan, index });
     assert!(bench.run_until(|it| (0..TASKS).all(|index| has_run(it, index))));
 }
+
+#[test]
+fn in_a_large_fleet_a_node_that_only_follows_a_distant_plan_presumes_nothing() {
+    let mut bench = Bench::in_a_large_fleet();
+    let distant = bench.submit(MINTER, &plan(5..7, vec![block("bare", 1, &[], false)]));
+    let mut disk = bench.hosts[MINTER].disk.clone();
+    disk.retain(|_, record| super::defines_a_plan(record));
+    bench.restart(2, disk);
+    bench.link(2, 3);
+    let reader = plan(2..4, vec![block("reader", 1, &["bare/{i}"], false)]);
+    bench.submit(2, &PlanDef { name: "reader".into(), ..reader });
+    assert!(bench.run_until(|it| it.now >= 47 * HOUR));
+    assert!(!has_tokens(&bench, 2, distant));
+    assert!(bench.runs.is_empty());
+}
