@@ -67,6 +67,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Moving whole chains](decisions/whole-chains.md)
 - [Names with two sources, and what is built on them](decisions/names-with-two-sources.md)
 - [One table of shards, and one migration](decisions/one-migration.md)
+- [One word for one thing](decisions/one-word-for-one-thing.md)
 - [Other kinds on a running node, and versions side by side](decisions/kinds-without-a-restart.md)
 - [Overtaking, and not waiting for a chosen peer](decisions/overtaking.md)
 - [Passing urgency task by task](decisions/urgency-by-task.md)

@@ -90,12 +90,12 @@ pub enum Evidence {
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
     /// What the node, as its home, expects of the submission with this index.
     Foresaw { submission: usize, foreseen: crate::report::Foreseen },
-    /// The node has merged an edition of the writer's state from letters, and lacks this of it.
+    /// The node has merged a delta of the writer's state from letters, and lacks this of it.
     Merged { writer: NodeId, gap: Option<String> },
 }
 
 impl Evidence {
-    /// Holds a reader's tokens against those that the writer knew as it cut the edition.
+    /// Holds a reader's tokens against those that the writer knew as it cut the delta.
     pub fn merged(writer: NodeId, theirs: &TokenSnapshot, mine: &TokenSnapshot) -> Self {
         let mut shards = theirs.shards.iter();
         let lacked =

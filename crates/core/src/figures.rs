@@ -47,8 +47,8 @@ impl Figures {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::cards::{Latest, Profile};
     use crate::ledger::runs::Shared;
+    use crate::ledger::values::{Latest, Profile};
     use crate::ledger::{Shard, ShardKey};
     use crate::policy::Load;
     use crate::sync::{Parcel, SyncMessage};

@@ -7,10 +7,10 @@
 //! > [`Effect::Send`] or [`Effect::Notice`], and no letter or answer to a client, leaves before the steps
 //! > that it could reveal are durable.
 //!
-//! The [`gate`] applies that rule for every driver. Steps may share one fsync. A driver that cannot
+//! The [`barrier`] applies that rule for every driver. Steps may share one fsync. A driver that cannot
 //! make a step durable must drop the node and start a new one from its disk.
 
-pub mod gate;
+pub mod barrier;
 pub mod mail;
 pub mod screen;
 
@@ -29,7 +29,7 @@ pub use crate::ledger::clocks::Lease;
 use crate::ledger::decrees::FileKind;
 pub use crate::ledger::deeds::Order;
 use crate::ledger::estimates::Estimate;
-pub use crate::limits::Limits;
+pub use crate::limits::SizeLimits;
 use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
 use crate::plan::{NameError, PlanDef, StandingId};
@@ -50,7 +50,7 @@ pub struct Boot {
     /// Each stored byte of a dataset stands for this many.
     pub data_scale: u64,
     pub vault: Arc<dyn Vault>,
-    pub limits: Limits,
+    pub limits: SizeLimits,
 }
 
 /// The driver's handle on bytes that it holds for the node but that are in no pack yet. The node

@@ -2,12 +2,12 @@
 
 use crate::time::{Millis, SOL};
 
-/// No promise rests on these. A real node always has [`Limits::REAL`], and the swarm shrinks
+/// No promise rests on these. A real node always has [`SizeLimits::REAL`], and the swarm shrinks
 /// them, so that a small fleet reaches the code that is there for a large one.
 ///
 /// Each is at least 1, and all nodes of a fleet have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Limits {
+pub struct SizeLimits {
     /// A fleet of up to this many nodes counts as one basin.
     pub basin_nodes: usize,
     /// A cut loses the message that it interrupts, but a longer message spreads its cells over more
@@ -34,7 +34,7 @@ pub struct Limits {
     pub filed_after: Millis,
 }
 
-impl Limits {
+impl SizeLimits {
     pub const REAL: Self = Self {
         basin_nodes: 128,
         parcel_bytes: 160_000,
@@ -50,7 +50,7 @@ impl Limits {
     };
 }
 
-impl Default for Limits {
+impl Default for SizeLimits {
     fn default() -> Self {
         Self::REAL
     }

@@ -33,13 +33,13 @@ pub enum Bug {
     IgnoreInputs,
     /// A node keeps neither the names nor the fingerprints of what it deletes.
     ForgetNames,
-    /// An edition of a correspondent's state is merged though an earlier one is missing.
+    /// A delta of a correspondent's state is merged though an earlier one is missing.
     MergePastGap,
     /// The driver posts letters before the writes behind them are durable.
     PostBeforeSync,
     /// A letter's time in the post, by the wall clocks, is added to the bounds on leases' clocks.
     CreditLightTime,
-    /// A node takes any whole edition for proof that it has caught up.
+    /// A node takes any whole delta for proof that it has caught up.
     CatchUpOnReplay,
 }
 

@@ -19,8 +19,8 @@ use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
 use crate::pack::{Item, Label, SharedManifest};
 use crate::power::Spending;
-use crate::sync::sweeps::{Headway, Ticket};
-use crate::sync::{Bookmark, Legacy};
+use crate::sync::sweeps::{SavedSweeps, Ticket};
+use crate::sync::{Bookmark, ResumePoint};
 use crate::time::Millis;
 use crate::wire::Postmark;
 
@@ -51,7 +51,7 @@ pub enum Record {
     Throttle(u32, Millis),
     OldFold(FoldKey, Box<frozen::Shard>),
     /// In place of [`Self::Departed`] records from this number on: so many names, compressed.
-    DepartedBundle(u32, u32, Vec<u8>),
+    DepartedCompressed(u32, u32, Vec<u8>),
     OldLoss(Millis),
     /// An order that is being given in parts, and when it began in mission time.
     Order(PlanId, Vec<Range<u32>>, Order, Millis),
@@ -97,9 +97,9 @@ pub enum Record {
     /// Those of the readings in [`Clocks`](Self::Clocks).
     Postmarks(Vec<Postmark>),
     /// What a correspondent last confirmed of this node's ledger.
-    Legacy(NodeId, Arc<Legacy>),
+    ResumePoint(NodeId, Arc<ResumePoint>),
     /// The sweeps that the node knows. The repair of a store drops this and the next.
-    Headway(Arc<Headway>),
+    SavedSweeps(Arc<SavedSweeps>),
     /// The packs that wait for those.
     Tickets(Arc<SavedTickets>),
 }
@@ -138,8 +138,8 @@ pub enum RecordKey {
     Volume(u32),
     Spending,
     Postmarks,
-    Legacy(NodeId),
-    Headway,
+    ResumePoint(NodeId),
+    SavedSweeps,
     Tickets,
 }
 
@@ -213,7 +213,7 @@ impl Record {
             Self::Partial(manifest) => RecordKey::Partial(manifest.id),
             Self::Shard(key, _) => RecordKey::Shard(*key),
             Self::Clocks(_) => RecordKey::Clocks,
-            Self::Departed(number, _) | Self::DepartedBundle(number, ..) => {
+            Self::Departed(number, _) | Self::DepartedCompressed(number, ..) => {
                 RecordKey::Departed(*number)
             }
             Self::Page(pack, _) => RecordKey::Page(*pack),
@@ -224,8 +224,8 @@ impl Record {
             Self::Postmarks(_) => RecordKey::Postmarks,
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
-            Self::Legacy(reader, _) => RecordKey::Legacy(*reader),
-            Self::Headway(_) => RecordKey::Headway,
+            Self::ResumePoint(reader, _) => RecordKey::ResumePoint(*reader),
+            Self::SavedSweeps(_) => RecordKey::SavedSweeps,
             Self::Tickets(_) => RecordKey::Tickets,
             Self::Trend(_) => RecordKey::Trend,
             Self::Bookmarks(writer, _) => RecordKey::Bookmarks(*writer),

@@ -58,7 +58,7 @@ fn a_plan_goes_to_the_narrowest_panel_that_covers_its_nodes() {
 }
 
 #[test]
-fn every_fleet_file_that_can_read_a_plan_gives_it_the_same_standing_panel() {
+fn every_fleet_file_that_can_read_a_plan_gives_it_the_same_default_panel() {
     let mut local = 0;
     for seed in 0..2_000 {
         let rng = &mut StdRng::seed_from_u64(seed);

@@ -17,10 +17,10 @@ use crate::bundles::Depot;
 use crate::places::{self, Places};
 use crate::settings::Timestamp;
 
-/// Starts each line of the [`Terms`].
-const TERM: &str = "#signed ";
+/// Starts each line of the [`Clauses`].
+const CLAUSE: &str = "#signed ";
 /// The first line, by which a copy that has lost its end is told from an unsigned file. As a line of
-/// the [`Terms`] it is a comment.
+/// the [`Clauses`] it is a comment.
 const HEAD: &str =
     "#signed # A signed fleet file, which is not whole without its #signature line.\n";
 /// Covers every line but its own, and those below.
@@ -35,7 +35,7 @@ const NOTED: &str = "#noted ";
 /// What the authority says beyond the fleet file's own keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Terms {
+pub struct Clauses {
     /// Later than that of every charter signed before it from the same folder.
     pub at: Option<Timestamp>,
     pub founders: Option<usize>,
@@ -90,9 +90,9 @@ pub struct Installed {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
-    /// Stands in for [`Terms::founders`] in an unsigned file.
+    /// Stands in for [`Clauses::founders`] in an unsigned file.
     pub founders: Option<usize>,
-    /// The same for [`Terms::places`].
+    /// The same for [`Clauses::places`].
     pub places: Option<Places>,
     /// By kind. Only 0.4.0 wrote these.
     #[serde(skip_serializing)]
@@ -119,7 +119,7 @@ impl Seen {
 #[derive(Clone, Debug)]
 pub struct Charter {
     pub fleet: Fleet,
-    pub terms: Terms,
+    pub clauses: Clauses,
     /// A note that 0.3.0 left, which is not signed and does not travel: the kinds whose program it
     /// took for an old one when this charter came, each with that program's stamp.
     pub outdated: BTreeMap<String, i64>,
@@ -134,23 +134,23 @@ impl Charter {
         // Inside a string of several lines, an unsigned line would be no comment.
         let signed = without(source.text(), &[SIGNATURE, OUTDATED, NOTED]);
         let mut fleet = parse_fleet(&Source::new(source.path(), &signed))?;
-        let terms: Terms = read_marked(source, TERM)?;
+        let clauses: Clauses = read_marked(source, CLAUSE)?;
         let notes: Notes = read_marked(source, NOTED)?;
-        fleet.founders = terms.founders.or(notes.founders).unwrap_or(fleet.founders);
-        places::apply(notes.places.as_ref().or(terms.places.as_ref()), &mut fleet);
-        for earlier in &terms.earlier {
+        fleet.founders = clauses.founders.or(notes.founders).unwrap_or(fleet.founders);
+        places::apply(notes.places.as_ref().or(clauses.places.as_ref()), &mut fleet);
+        for earlier in &clauses.earlier {
             let kind = parse_kind(&Source::new(source.path(), &earlier.keys.join("\n")), &fleet)?;
             fleet.kinds.insert(earlier.key(), kind);
         }
         let depot = Depot::beside(source.path());
         for (name, kind) in &mut fleet.kinds {
-            if let Some(bundle) = terms.bundles.get(name) {
+            if let Some(bundle) = clauses.bundles.get(name) {
                 depot.resolve(kind, bundle);
             }
         }
         Ok(Self {
             fleet,
-            terms,
+            clauses,
             outdated: read_marked(source, OUTDATED)?,
             notes,
             depot,
@@ -164,9 +164,9 @@ impl Charter {
     }
 
     /// The text of a charter, from that of a fleet file or of an earlier charter.
-    pub fn sign(text: &str, terms: &Terms, authority: &Authority) -> Result<String, KeyError> {
-        let body = without(text, &[TERM, SIGNATURE, OUTDATED, NOTED]);
-        let signed = format!("{HEAD}{body}{}", mark(TERM, terms));
+    pub fn sign(text: &str, clauses: &Clauses, authority: &Authority) -> Result<String, KeyError> {
+        let body = without(text, &[CLAUSE, SIGNATURE, OUTDATED, NOTED]);
+        let signed = format!("{HEAD}{body}{}", mark(CLAUSE, clauses));
         Ok(format!("{signed}{SIGNATURE}{}\n", authority.sign(&signed)?))
     }
 
@@ -194,7 +194,7 @@ impl Charter {
     /// Of two charters, the greater holds. Nodes are only ever added, so this is the order in which
     /// one folder signed them. Between two copies of that folder, it never drops a node.
     pub fn rank(&self) -> (usize, Option<Timestamp>) {
-        (self.fleet.nodes.len(), self.terms.at)
+        (self.fleet.nodes.len(), self.clauses.at)
     }
 
     /// Refuses roles that would give `fleet` other first witnesses. A plan's id covers them, so
@@ -220,7 +220,7 @@ impl Charter {
         }
         let mut pairs = (1..).zip(old.nodes.iter().zip(&self.fleet.nodes));
         let (number, (old, new)) = pairs.find(|(_, (old, new))| {
-            old.name != new.name && !self.terms.revoked.contains(&new.name)
+            old.name != new.name && !self.clauses.revoked.contains(&new.name)
         })?;
         Some(format!("its node number {number} is {}, not {}", new.name, old.name))
     }
@@ -271,11 +271,11 @@ pub(crate) mod tests {
         let [authority, other] = [(); 2].map(|()| Authority::generate().unwrap());
         let credentials = authority.issue("a").unwrap();
         let plain = fleet_text(&["a"], "[kind.k]\ncommand=['sort']");
-        let terms = Terms { founders: Some(1), ..Terms::default() };
-        let signed = Charter::sign(&plain, &terms, &authority).unwrap();
+        let clauses = Clauses { founders: Some(1), ..Clauses::default() };
+        let signed = Charter::sign(&plain, &clauses, &authority).unwrap();
         let noted = format!("{signed}{OUTDATED}k = -7\n{NOTED}founders = 1\n");
         assert_eq!((parse(&noted).outdated["k"], parse(&noted).text()), (-7, signed.clone()));
-        assert_eq!(Charter::sign(&noted, &terms, &authority).unwrap(), signed);
+        assert_eq!(Charter::sign(&noted, &clauses, &authority).unwrap(), signed);
         for good in [
             &signed,
             &noted,
@@ -285,7 +285,7 @@ pub(crate) mod tests {
             assert!(parse(good).verifies(&credentials), "{good}");
         }
         for bad in [
-            Charter::sign(&plain, &terms, &other).unwrap(),
+            Charter::sign(&plain, &clauses, &other).unwrap(),
             signed.replace("sort", "cat"),
             signed.replace("founders = 1", "founders = 2"),
             format!("{signed}[kind.more]\ncommand=['cat']"),
@@ -320,7 +320,7 @@ pub(crate) mod tests {
         assert_eq!(parse(&fleet_text(&["a", "b", "c"], "")).conflict_with(&old), None);
         let mut rival = parse(&fleet_text(&["a", "c", "b"], ""));
         assert_eq!(rival.conflict_with(&old).unwrap(), "its node number 2 is c, not b");
-        rival.terms.revoked.insert("c".into());
+        rival.clauses.revoked.insert("c".into());
         assert_eq!(rival.conflict_with(&old), None);
     }
 }

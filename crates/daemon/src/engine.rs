@@ -194,7 +194,7 @@ impl Engine {
         }
     }
 
-    /// Does what reveals nothing, and gives the rest for the gate to let out.
+    /// Does what reveals nothing, and gives the rest for the barrier to let out.
     fn carry_out(&mut self, effect: Effect) -> Held {
         match effect {
             Effect::Send(peer, message) => {

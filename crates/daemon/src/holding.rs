@@ -1,8 +1,8 @@
-//! The only way out for whatever reveals a fact: the core's gate, shared by the engine and the writer.
+//! The only way out for whatever reveals a fact: the core's barrier, shared by the engine and the writer.
 
 use std::time::{Duration, Instant};
 
-use corvid_core::io::gate::{Gate, StepNumber};
+use corvid_core::io::barrier::{Barrier, StepNumber};
 use corvid_core::io::{Effect, Notice, Write};
 use corvid_core::record::Record;
 use parking_lot::{Condvar, Mutex};
@@ -37,7 +37,7 @@ pub struct Holding {
 
 #[derive(Default)]
 struct State {
-    gate: Gate<Held>,
+    barrier: Barrier<Held>,
     /// What came before the commit that is under way began, and what has come since.
     committing_bytes: usize,
     later_bytes: usize,
@@ -59,24 +59,24 @@ impl Holding {
         Self { handle, origin: Instant::now(), state, commit_is_due, commit_has_ended }
     }
 
-    /// Hands a step's writes to the store, and its effects to the gate in the form that `form` gives.
+    /// Hands a step's writes to the store, and its effects to the barrier in the form that `form` gives.
     pub fn step(
         &self,
         writes: Vec<Write>,
         effects: Vec<Effect>,
         mut form: impl FnMut(Effect) -> Held,
     ) {
-        self.pass(|gate, bytes, free| {
-            gate.step(&writes, self.now());
+        self.pass(|barrier, bytes, free| {
+            barrier.step(&writes, self.now());
             *bytes += writes.len() * ITEM_BYTES;
             if self.handle.0.event_log.is_some() {
                 let events = writes.iter().filter_map(disk_event);
-                free.extend(events.filter_map(|event| gate.pass_note(Held::Log(event))));
+                free.extend(events.filter_map(|event| barrier.pass_note(Held::Log(event))));
             }
             // Under the lock, so that a commit which counts this step also holds its writes.
             self.handle.store().apply(writes);
             for effect in effects {
-                free.extend(gate.pass(effect, |effect| {
+                free.extend(barrier.pass(effect, |effect| {
                     let held = form(effect);
                     *bytes += held.bytes();
                     held
@@ -87,21 +87,21 @@ impl Holding {
 
     /// With `kept`, the answers also wait for the fetched bytes that the store has been given.
     pub fn answer(&self, answers: Vec<Answer>, kept: bool) {
-        self.pass(|gate, bytes, free| {
+        self.pass(|barrier, bytes, free| {
             if kept {
-                gate.step_of_driver();
+                barrier.step_of_driver();
             }
             *bytes += answers.len() * ITEM_BYTES;
-            free.extend(answers.into_iter().filter_map(|it| gate.pass_answer(Held::Answer(it))));
+            free.extend(answers.into_iter().filter_map(|it| barrier.pass_answer(Held::Answer(it))));
         });
     }
 
     /// Lets out what `fill` leaves in its list, and then waits if too much is held.
-    fn pass(&self, fill: impl FnOnce(&mut Gate<Held>, &mut usize, &mut Vec<Held>)) {
+    fn pass(&self, fill: impl FnOnce(&mut Barrier<Held>, &mut usize, &mut Vec<Held>)) {
         let mut guard = self.state.lock();
         let Some(state) = &mut *guard else { return };
-        let (due_before, mut bytes, mut free) = (state.gate.commit_at(), 0, Vec::new());
-        fill(&mut state.gate, &mut bytes, &mut free);
+        let (due_before, mut bytes, mut free) = (state.barrier.commit_at(), 0, Vec::new());
+        fill(&mut state.barrier, &mut bytes, &mut free);
         if self.handle.store().has_misled() {
             *guard = None;
             self.commit_is_due.notify_one();
@@ -109,7 +109,7 @@ impl Holding {
         }
         state.later_bytes += bytes.saturating_sub(free.iter().map(Held::bytes).sum());
         self.let_out(free);
-        if state.gate.commit_at() != due_before {
+        if state.barrier.commit_at() != due_before {
             self.commit_is_due.notify_one();
         }
         while guard.as_ref().is_some_and(|s| s.committing_bytes + s.later_bytes > MOST_HELD_BYTES) {
@@ -138,15 +138,15 @@ impl Holding {
         loop {
             // The commit fails, with the store's reason.
             let Some(state) = &mut *guard else { return Turn::Last(0) };
-            let due = state.gate.commit_at().map(|at| self.origin + Duration::from_millis(at));
+            let due = state.barrier.commit_at().map(|at| self.origin + Duration::from_millis(at));
             let (now, until) = (Instant::now(), until());
             if state.is_closed {
-                return Turn::Last(state.gate.begin_commit());
+                return Turn::Last(state.barrier.begin_commit());
             } else if due.is_some_and(|due| haste || due <= now)
                 || state.later_bytes > MOST_HELD_BYTES
             {
                 state.committing_bytes = std::mem::take(&mut state.later_bytes);
-                return Turn::Commit(state.gate.begin_commit());
+                return Turn::Commit(state.barrier.begin_commit());
             } else if until <= now {
                 return Turn::Idle;
             }
@@ -159,7 +159,7 @@ impl Holding {
         // Under the lock, so that nothing from the engine overtakes it.
         if let Some(state) = &mut *self.state.lock() {
             state.committing_bytes = 0;
-            self.let_out(state.gate.release(step).collect());
+            self.let_out(state.barrier.release(step).collect());
         }
         self.commit_has_ended.notify_one();
     }

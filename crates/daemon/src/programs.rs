@@ -121,11 +121,11 @@ impl Guard {
     /// A signed hash is of the program alone.
     fn files(&self, name: &str) -> Vec<PathBuf> {
         let Some(kind) = self.charter.fleet.kinds.get(name) else { return Vec::new() };
-        if let Some(bundle) = self.charter.terms.bundles.get(name) {
+        if let Some(bundle) = self.charter.clauses.bundles.get(name) {
             return [self.charter.depot.mark(bundle)].into_iter().chain(path(kind)).collect();
         }
         let mut files = Vec::from_iter(path(kind));
-        if !self.charter.terms.programs.contains_key(name) {
+        if !self.charter.clauses.programs.contains_key(name) {
             files.extend(named_paths(kind));
             files.dedup();
         }
@@ -138,7 +138,7 @@ impl Guard {
 
     /// A bundle has that of its mark, with a digest of all its files in place of the size.
     fn identities_by(&self, name: &str, digest: impl FnOnce(&Path) -> Option<u64>) -> Identities {
-        let mark = self.charter.terms.bundles.get(name).map(|it| self.charter.depot.mark(it));
+        let mark = self.charter.clauses.bundles.get(name).map(|it| self.charter.depot.mark(it));
         let bundle = mark.map(|mark| {
             let own = identity(&mark)?;
             Some(Identity { size: digest(mark.parent()?)?, ..own })
@@ -186,7 +186,7 @@ impl Guard {
     }
 
     fn flaw(&self, name: &str, kind: &Kind) -> Option<String> {
-        let bundle = self.charter.terms.bundles.get(name);
+        let bundle = self.charter.clauses.bundles.get(name);
         if let Some(cause) = bundle.and_then(|bundle| self.charter.depot.examine(bundle)) {
             return Some(cause.into());
         } else if kind
@@ -203,7 +203,7 @@ impl Guard {
         let command = format!("corvid installed {name} {}", kind.version);
         let cure = format!("once the right program is here, run `{}`", command.trim_end());
         let vouched = self.vouches.of(name).and_then(|it| it.version.as_ref());
-        if let Some(signed) = self.charter.terms.programs.get(name) {
+        if let Some(signed) = self.charter.clauses.programs.get(name) {
             if path(kind).and_then(|path| hash(&path)).as_ref() != Some(signed) {
                 return Some("its program is not the one that was signed".into());
             }
@@ -305,7 +305,7 @@ mod tests {
         let text = fleet_text(&["a"], "[kind.k]\ncommand=['./p']");
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
-        charter.terms.programs.insert("k".into(), blake3::hash(b"one").to_string());
+        charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
         let guard = Guard::new(Arc::new(charter), Vouches::default());
         fs::write(dir.path().join("p"), "one").unwrap();
         assert!(!guard.has_rotted("k"));
@@ -328,7 +328,7 @@ mod tests {
         let text = fleet_text(&["a"], "[kind.k]\ncommand=['./p']");
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
-        charter.terms.programs.insert("k".into(), blake3::hash(b"one").to_string());
+        charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
         let guard = Guard::new(Arc::new(charter), Vouches::default());
         assert!(!guard.allows("k", &guard.identities("k")));
         for (seconds, text) in [(1, "two"), (2, "one")] {

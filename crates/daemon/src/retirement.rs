@@ -12,7 +12,8 @@ use crate::handle::{Handle, Input};
 /// node's own file of revoked keys are barred only here.
 pub fn declare(handle: &Handle, charter: &Charter) {
     let fleet = handle.fleet();
-    let named = fleet.ids().filter(|&node| charter.terms.revoked.contains(&fleet.node(node).name));
+    let named =
+        fleet.ids().filter(|&node| charter.clauses.revoked.contains(&fleet.node(node).name));
     let lost: Vec<_> = named.collect();
     handle.send(Input::Change(Box::new(move |node, now| {
         for lost in lost {

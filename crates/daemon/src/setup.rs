@@ -9,7 +9,7 @@ use corvid_core::packed;
 use corvid_formats::{TraceOptions, read_trace};
 use corvid_link::{Credentials, Revoked, Roster};
 
-use crate::charter::{Charter, Terms};
+use crate::charter::{Charter, Clauses};
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, issued_path, read_latest};
 use crate::handle::Kinds;
@@ -102,7 +102,14 @@ impl Setup {
         let rest = |setup: &Self| {
             let (at, programs, installed, bundles, earlier, kinds) = Default::default();
             (
-                Terms { at, programs, installed, bundles, earlier, ..setup.charter.terms.clone() },
+                Clauses {
+                    at,
+                    programs,
+                    installed,
+                    bundles,
+                    earlier,
+                    ..setup.charter.clauses.clone()
+                },
                 Fleet { kinds, ..Fleet::clone(&setup.fleet) },
                 (setup.forecast.clone(), setup.mail.keys.clone(), setup.knows_first_witnesses()),
             )
@@ -148,7 +155,8 @@ impl Setup {
         };
         let me = find(&settings.name)?;
         // The settings know better, but not of nodes that were added since they were written.
-        let peers: BTreeMap<_, _> = charter.terms.addresses.iter().chain(&settings.peers).collect();
+        let peers: BTreeMap<_, _> =
+            charter.clauses.addresses.iter().chain(&settings.peers).collect();
         let dialled =
             peers.into_iter().filter(|(name, _)| !settings.mail.peers.contains_key(*name));
         let peers = dialled.map(|(name, address)| Ok((find(name)?, address.clone())));
@@ -156,10 +164,10 @@ impl Setup {
         let credentials = Credentials::load(&settings.keys)?;
         let is_signed = charter.verifies(&credentials);
         let mut roster = Roster::of(&fleet, revoked(&settings, &fleet)?);
-        roster.revoked.extend(charter.terms.revoked.iter().cloned());
+        roster.revoked.extend(charter.clauses.revoked.iter().cloned());
         if is_signed {
             roster.charter = packed::pack(&charter.text());
-        } else if charter.terms.at.is_some() {
+        } else if charter.clauses.at.is_some() {
             tracing::warn!(
                 "the fleet file is not as the authority signed it, so it will not spread"
             );
@@ -185,7 +193,7 @@ impl Setup {
         }
         // `init` does this for a fleet that it makes. In any other, only the nodes of a rehearsal
         // are sure to have one forecast from first to last.
-        let was_made = charter.terms.at.is_some() || charter.notes.founders.is_some();
+        let was_made = charter.clauses.at.is_some() || charter.notes.founders.is_some();
         if settings.rehearsal.is_some() && !was_made && fleet.group_by(&forecast) {
             fleet.escrow.since = Since::Founding;
         }
@@ -268,7 +276,7 @@ fn mail_config(
     }
     let more: Option<BTreeMap<_, _>> = settings.mail.keys.as_deref().map(read_toml).transpose()?;
     // A fleet file that was edited by hand may have lost a node.
-    for (name, key) in charter.terms.keys.iter().chain(more.iter().flatten()) {
+    for (name, key) in charter.clauses.keys.iter().chain(more.iter().flatten()) {
         config.keys.extend(find(name).ok().map(|node| (node, key.clone())));
     }
     Ok(config)

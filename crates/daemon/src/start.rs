@@ -123,7 +123,7 @@ pub fn run(
 }
 
 fn signed(setup: &Setup) -> Option<String> {
-    setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string())
+    setup.charter.clauses.at.filter(|_| setup.is_signed).map(|at| at.to_string())
 }
 
 /// Writes nothing if the file is right already, since the disk may be full.

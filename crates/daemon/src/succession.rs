@@ -111,7 +111,7 @@ impl Succession {
         if !self.setup.is_signed {
             return Ok(());
         }
-        let programs = charter.terms.programs.iter().filter_map(|(name, hash)| {
+        let programs = charter.clauses.programs.iter().filter_map(|(name, hash)| {
             let path = programs::path(charter.fleet.kinds.get(name)?)?;
             let bytes =
                 (path.metadata().ok()?.len() <= FILE_BYTES as u64).then(|| fs::read(path))?;
@@ -159,7 +159,7 @@ impl Succession {
         match source.and_then(|source| Charter::parse(&source)) {
             Ok(charter) if charter.verifies(&self.setup.links.credentials) => {
                 // Even one that is outranked may revoke a key that the other does not.
-                self.roster.revoke(charter.terms.revoked.iter().cloned());
+                self.roster.revoke(charter.clauses.revoked.iter().cloned());
                 self.heard.push(charter);
                 self.heard.sort_by_key(Charter::rank);
             }
@@ -172,7 +172,7 @@ impl Succession {
     /// displaced nor a copy cut short stays, as it may be the next version, ahead of its charter.
     async fn fetch_programs(&self) -> Result<Vec<(PathBuf, Vec<u8>)>, Stopped> {
         let (charter, mut fetched) = (&self.setup.charter, Vec::new());
-        for (name, hash) in charter.terms.programs.iter().filter(|_| self.setup.is_signed) {
+        for (name, hash) in charter.clauses.programs.iter().filter(|_| self.setup.is_signed) {
             if let Some(kind) = self.setup.fleet.kinds.get(name).filter(|kind| kind.absent)
                 && let Some(path) = programs::path(kind)
                 && let Some(&file) = self.files.iter().find(|file| file.hash.to_string() == *hash)
@@ -221,7 +221,7 @@ impl Succession {
             next = self.prepare(new)?;
         } else if is_signed && self.setup.is_signed && new.rank() < old.rank() {
             tracing::warn!("an earlier signed fleet file was copied here; putting the later back");
-            self.roster.revoke(new.terms.revoked.iter().cloned());
+            self.roster.revoke(new.clauses.revoked.iter().cloned());
             write_private(&settings.fleet, &old.text())?;
         } else if new.text() != old.text() {
             tracing::warn!(
@@ -250,7 +250,7 @@ impl Succession {
     fn prepare(&self, new: Charter) -> Result<Option<Setup>, Error> {
         let old = &self.setup.charter;
         if let Some(cause) = new.conflict_with(&old.fleet) {
-            let signed = new.terms.at.map(|at| at.to_string());
+            let signed = new.clauses.at.map(|at| at.to_string());
             tracing::error!(signed, cause, "refusing a newer fleet file");
             return Ok(None);
         }
@@ -315,7 +315,7 @@ fn remember_held(setup: &Setup) {
 /// node has already run on. So the time of the latest is kept beside it.
 fn remember_latest(setup: &Setup) -> Option<Timestamp> {
     let (path, kept) = (latest_path(&setup.settings), read_latest(&setup.settings));
-    let own = setup.charter.terms.at;
+    let own = setup.charter.clauses.at;
     if let Some(at) = own.filter(|_| own > kept)
         && let Err(error) = write_private(&path, &format!("{at}\n"))
     {

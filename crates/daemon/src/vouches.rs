@@ -120,14 +120,14 @@ impl Vouches {
             *vouch = Vouch::of(&kind.version);
         }
         let is_of_version = |vouch: &Vouch| vouch.version.as_ref() == Some(&kind.version);
-        let signed = charter.terms.programs.get(name);
+        let signed = charter.clauses.programs.get(name);
         if let Some((signed, path)) = signed.zip(programs::path(kind)) {
             if !is_of_version(vouch) || vouch.signed.as_ref() != Some(signed) {
                 let displaced = if is_first { None } else { hash(&path) };
                 *vouch = Vouch { displaced, ..Vouch::of(&kind.version) };
             }
             vouch.files = [(self.home.name(&path).to_owned(), signed.clone())].into();
-        } else if let Some(term) = charter.terms.installed.get(name)
+        } else if let Some(term) = charter.clauses.installed.get(name)
             && term.version == kind.version
             && vouch.heard.replace(term.at) != Some(term.at)
             && !vouch.is_ahead
@@ -183,14 +183,14 @@ impl Vouches {
     /// Only the programs that it is known to have run are vouched for.
     fn inherit(settings: &Settings, charter: &Charter) -> Self {
         let (held, mut kinds) = (held_path(settings), BTreeMap::new());
-        let is_later = read_latest(settings).is_some_and(|at| Some(at) < charter.terms.at);
+        let is_later = read_latest(settings).is_some_and(|at| Some(at) < charter.clauses.at);
         if let Ok(held) = Charter::read(&held) {
             kinds.extend(held.fleet.kinds.keys().map(|name| (name.clone(), Vouch::default())));
             for (name, note) in &held.notes.programs {
                 // Its files are hashed only at a start on that version, which could come much later.
                 let is_left =
                     charter.fleet.kinds.get(name).is_some_and(|it| it.version != note.version);
-                let signed = held.terms.programs.get(name).cloned();
+                let signed = held.clauses.programs.get(name).cloned();
                 let vouch = Vouch { signed, ..Vouch::of(&note.version) };
                 let is_known = !note.was_held_back() && !is_left;
                 kinds.insert(name.clone(), if is_known { vouch } else { Vouch::default() });
@@ -200,7 +200,7 @@ impl Vouches {
         } else if read_latest(settings).is_none()
             && let Ok(issued) = Charter::read(&issued_path(&settings.fleet))
         {
-            let unsigned = |name: &&String| !issued.terms.programs.contains_key(*name);
+            let unsigned = |name: &&String| !issued.clauses.programs.contains_key(*name);
             for name in issued.fleet.kinds.keys().filter(unsigned) {
                 kinds.insert(name.clone(), Vouch::of(&issued.fleet.kinds[name].version));
             }
@@ -226,7 +226,7 @@ pub fn vouch(
     let charter = Charter::read(&settings.fleet).map_err(|error| refuse(error.cause))?;
     let kind = charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some());
     let kind = kind.ok_or_else(|| refuse(format!("it has no kind {name} with a command")))?;
-    if charter.terms.programs.contains_key(name) {
+    if charter.clauses.programs.contains_key(name) {
         return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
     }
     if let Some(path) = programs::vouched_files(kind).find(|it| programs::is_being_written(it)) {
@@ -235,7 +235,7 @@ pub fn vouch(
     let mut vouch = Vouch { is_ahead: kind.version != version, ..Vouch::of(version) };
     vouch.bind_new_files(kind, Home::of(settings));
     Vouches::change(settings, &charter, |vouches| {
-        vouch.heard = charter.terms.installed.get(name).map(|term| term.at);
+        vouch.heard = charter.clauses.installed.get(name).map(|term| term.at);
         vouches.kinds.insert(name.to_owned(), vouch);
     })?;
     Ok(programs::vouched_files(kind).collect())

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use corvid_core::fleet::Fleet;
 use corvid_daemon::bundles::{Cut, Depot};
-use corvid_daemon::charter::{Charter, Earlier, Terms};
+use corvid_daemon::charter::{Charter, Clauses, Earlier};
 use corvid_formats::{Source, bundled_folders};
 
 use crate::{Error, FLEET, link_or_copy, refusal};
@@ -25,7 +25,7 @@ impl Bundles {
     pub fn cut(source: &Source, dir: &Path, old: Option<&Charter>) -> Result<Self, Error> {
         let mut cuts = BTreeMap::new();
         for (kind, folders) in bundled_folders(source)? {
-            let last = old.and_then(|old| old.terms.bundles.get(&kind)).map(String::as_str);
+            let last = old.and_then(|old| old.clauses.bundles.get(&kind)).map(String::as_str);
             let cut = Depot::beside(&dir.join(FLEET)).cut(source.path(), &folders, last);
             let flaw =
                 |cause| refusal(source.path(), format!("the bundle of kind {kind}: {cause}"));
@@ -39,19 +39,19 @@ impl Bundles {
         self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.content.to_string()))
     }
 
-    pub fn add_to(&mut self, terms: &mut Terms, fleet: &Fleet, old: Option<&Charter>) {
-        terms.bundles =
+    pub fn add_to(&mut self, clauses: &mut Clauses, fleet: &Fleet, old: Option<&Charter>) {
+        clauses.bundles =
             self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.bundle.clone())).collect();
         for (earlier, bundle) in old.into_iter().flat_map(versions_in) {
-            let kept = terms.earlier.iter().filter(|it| it.kind == earlier.kind).count();
+            let kept = clauses.earlier.iter().filter(|it| it.kind == earlier.kind).count();
             let is_past =
                 fleet.kinds.get(&earlier.kind).is_some_and(|it| it.version != earlier.version);
             if is_past && kept < EARLIER_VERSIONS {
-                terms.bundles.insert(earlier.key(), bundle);
-                terms.earlier.push(earlier);
+                clauses.bundles.insert(earlier.key(), bundle);
+                clauses.earlier.push(earlier);
             }
         }
-        self.signed = terms.bundles.values().cloned().collect();
+        self.signed = clauses.bundles.values().cloned().collect();
     }
 
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
@@ -74,7 +74,7 @@ impl Bundles {
 /// Every version that it has a bundle for, the latest first.
 fn versions_in(charter: &Charter) -> Vec<(Earlier, String)> {
     let file: toml::Table = toml::from_str(&charter.text()).unwrap_or_default();
-    let Terms { bundles, earlier, .. } = &charter.terms;
+    let Clauses { bundles, earlier, .. } = &charter.clauses;
     let present = bundles.iter().filter_map(|(kind, bundle)| {
         let keys = file
             .get("kind")?

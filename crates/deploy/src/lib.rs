@@ -20,7 +20,7 @@ use corvid_core::fleet::{Fleet, Forecast};
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::Settings;
-use corvid_daemon::charter::{Charter, Terms};
+use corvid_daemon::charter::{Charter, Clauses};
 use corvid_daemon::fleet_file::issued_path;
 use corvid_daemon::places::Places;
 use corvid_daemon::settings::{self, Timestamp};
@@ -277,8 +277,8 @@ impl<'a> Deployment<'a> {
         let dialled = added.filter(|&node| !self.record.radio && !self.is_retired(node));
         let address = |node| (self.fleet.node(node).name.clone(), hosts.of(node).link());
         let hash = |program: &Program| (program.kind.clone(), Hash::of(&program.bytes).to_string());
-        let mut terms = Terms {
-            at: old.as_ref().and_then(|old| old.terms.at),
+        let mut clauses = Clauses {
+            at: old.as_ref().and_then(|old| old.clauses.at),
             founders,
             places: Places::of(&self.fleet),
             revoked: self.revoked.entries().map(String::from).collect(),
@@ -292,25 +292,26 @@ impl<'a> Deployment<'a> {
                 old.as_ref(),
             )
             .map_err(|cause| refusal(source.path(), cause))?,
-            ..Terms::default()
+            ..Clauses::default()
         };
         self.bundles = Bundles::cut(source, self.dir, old.as_ref())?;
-        self.bundles.add_to(&mut terms, &self.fleet, old.as_ref());
-        let mut text = Charter::sign(source.text(), &terms, &self.authority)?;
+        self.bundles.add_to(&mut clauses, &self.fleet, old.as_ref());
+        let mut text = Charter::sign(source.text(), &clauses, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {
             // The operator's clock may have been set back.
-            terms.at = Some(Timestamp::now()).max(terms.at.map(|at| at + Duration::from_secs(1)));
-            text = Charter::sign(source.text(), &terms, &self.authority)?;
+            clauses.at =
+                Some(Timestamp::now()).max(clauses.at.map(|at| at + Duration::from_secs(1)));
+            text = Charter::sign(source.text(), &clauses, &self.authority)?;
         }
         if let Some(old) = old {
             self.amended = old.text() != text;
-            self.warnings.extend(programs::unvouched(&self.fleet, &terms, &old.fleet));
+            self.warnings.extend(programs::unvouched(&self.fleet, &clauses, &old.fleet));
             // An earlier release may have recorded neither.
             let commands = programs::commands(&Source::new(source.path(), &old.text()))?;
             record::note(&mut self.record.commands, &old.fleet, &commands);
-            record::note(&mut self.record.programs, &old.fleet, &old.terms.programs);
+            record::note(&mut self.record.programs, &old.fleet, &old.clauses.programs);
         }
-        self.hold_versions_to_their_past(source, terms.programs)?;
+        self.hold_versions_to_their_past(source, clauses.programs)?;
         if text.len() > FILE_BYTES {
             self.warnings.push("the fleet file is over 1 MB, so copy it to each node".into());
         }
@@ -353,7 +354,7 @@ impl<'a> Deployment<'a> {
         }
         let old = read_if_there(&path)?.as_ref().map(Charter::parse).transpose()?;
         // 0.1.0 signed nothing.
-        let was_signed = |it: &Charter| it.terms.at.is_some();
+        let was_signed = |it: &Charter| it.clauses.at.is_some();
         let is_edit =
             Charter::parse(source).is_ok_and(|it| was_signed(&it) && !it.verifies(&any_key));
         if old.as_ref().is_some_and(was_signed) && is_edit && self.dir.join(RECORD).exists() {

@@ -23,7 +23,7 @@ pub fn found(fleet: &mut Fleet, forecast: &Forecast) -> Option<String> {
 pub fn follow(old: &Charter, fleet: &mut Fleet) -> Result<Option<String>, String> {
     let mut before = old.fleet.clone();
     // Keys in a file that was never signed with them are the operator's edit.
-    if old.terms.places.is_none() {
+    if old.clauses.places.is_none() {
         before.escrow = places::none();
     }
     if !places::are_gained(&before, fleet) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::Hash;
 use corvid_core::ledger::decrees::FILE_BYTES;
-use corvid_daemon::charter::{Charter, Installed, Terms};
+use corvid_daemon::charter::{Charter, Clauses, Installed};
 use corvid_daemon::settings::Timestamp;
 use corvid_formats::{BUNDLE, Source, parse_fleet};
 
@@ -91,10 +91,10 @@ pub fn installed(
         let kind = fleet.kinds.get(name).filter(|kind| kind.command.is_some())?;
         signed.iter().all(|program| program.kind != *name).then(|| kind.version.clone())
     };
-    let mut installed = old.map(|old| old.terms.installed.clone()).unwrap_or_default();
+    let mut installed = old.map(|old| old.clauses.installed.clone()).unwrap_or_default();
     installed.retain(|name, term| version(name).as_ref() == Some(&term.version));
     // A node tells by this that no earlier file had it, so it must follow them whatever the clock says.
-    let after = old.and_then(|old| old.terms.at).map(|at| at + Duration::from_secs(1));
+    let after = old.and_then(|old| old.clauses.at).map(|at| at + Duration::from_secs(1));
     let at = Timestamp::now().max(after.unwrap_or_default());
     for name in kinds {
         let version = version(name).ok_or_else(|| {
@@ -106,13 +106,13 @@ pub fn installed(
 }
 
 /// A warning for each new version that no node will run until somebody vouches for it.
-pub fn unvouched(fleet: &Fleet, terms: &Terms, old: &Fleet) -> Vec<String> {
+pub fn unvouched(fleet: &Fleet, clauses: &Clauses, old: &Fleet) -> Vec<String> {
     let mut warnings = Vec::new();
     for (name, kind) in fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some()) {
         if old.kinds.get(name).is_some_and(|was| was.version != kind.version)
-            && !terms.programs.contains_key(name)
-            && !terms.bundles.contains_key(name)
-            && !terms.installed.contains_key(name)
+            && !clauses.programs.contains_key(name)
+            && !clauses.bundles.contains_key(name)
+            && !clauses.installed.contains_key(name)
         {
             warnings.push(format!(
                 "kind {name}: a node runs this version once it is told `corvid installed {name} {}`; \

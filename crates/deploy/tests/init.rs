@@ -298,7 +298,7 @@ fn a_rekey_revokes_every_certificate_that_the_node_was_given() {
         desk.init(&["a", "b"], Request::default()).unwrap();
         let second = desk.fingerprint("a");
         desk.init(&["a", "b"], Request { rekey: vec!["a".into()], ..Request::default() }).unwrap();
-        let revoked = Setup::read(desk.settings("b")).unwrap().charter.terms.revoked.clone();
+        let revoked = Setup::read(desk.settings("b")).unwrap().charter.clauses.revoked.clone();
         assert_eq!(revoked, [first, second].into());
     }
 }

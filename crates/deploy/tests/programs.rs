@@ -75,7 +75,7 @@ impl Node {
         let latest = settings.fleet.with_added_extension("latest");
         let setup = Setup::read(settings).unwrap();
         fs::write(self.held(), setup.charter.local_text()).unwrap();
-        fs::write(latest, setup.charter.terms.at.unwrap().to_string()).unwrap();
+        fs::write(latest, setup.charter.clauses.at.unwrap().to_string()).unwrap();
         setup.fleet.kinds.get("k").is_some_and(|kind| !kind.absent)
     }
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use corvid_core::io::Limits;
+use corvid_core::io::SizeLimits;
 use corvid_core::time::{MINUTE, Millis};
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// One of `corvid_policy::NAMES`.
     pub policy: String,
-    pub limits: Limits,
+    pub limits: SizeLimits,
     /// The longest that a sync takes. Each takes from a fifth of this to all of it.
     pub fsync: Millis,
     /// How long a node gathers events before it acts on them.
@@ -57,7 +57,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             policy: corvid_policy::DEFAULT.into(),
-            limits: Limits::default(),
+            limits: SizeLimits::default(),
             fsync: 10,
             gather: 10,
             recheck: 30 * MINUTE,

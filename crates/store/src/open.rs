@@ -99,7 +99,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         }
         // They vouch for facts that the damage may have taken.
         kept.records.retain(|record| {
-            !matches!(record, Record::Bookmarks(..) | Record::Headway(_) | Record::Tickets(_))
+            !matches!(record, Record::Bookmarks(..) | Record::SavedSweeps(_) | Record::Tickets(_))
         });
         if survey.damage.iter().any(|it| matches!(it, Damage::Database(_) | Damage::Checksums(_))) {
             // Their findings leave out the plans in the volumes, of which one may be gone.

@@ -1,5 +1,5 @@
 //! Promise 5: after 60 s of contact, each node knows all that the other knew at the start about
-//! the tokens that both knew. By letter, a node that has merged an edition knows all that its writer did.
+//! the tokens that both knew. By letter, a node that has merged a delta knows all that its writer did.
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;

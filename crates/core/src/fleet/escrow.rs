@@ -1,6 +1,6 @@
 //! Which nodes are a plan's first witnesses.
 //!
-//! The right to accept is split ahead of time among *standing panels*: the fleet's, one for each
+//! The right to accept is split ahead of time among *default panels*: the fleet's, one for each
 //! basin and one for each team. A plan's id covers its witnesses, so every node that can read a plan
 //! must give it the same panel. Nodes are only ever appended to the fleet file, and a plan can be
 //! read only where its `near` nodes are known. So the answer rests on no node beyond those and the
@@ -28,7 +28,7 @@ pub struct Place {
     pub team: Option<String>,
 }
 
-/// Since when the fleet's plans have been given to its standing panels.
+/// Since when the fleet's plans have been given to its default panels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Since {
@@ -86,7 +86,7 @@ impl Fleet {
             .then_some(panel)
     }
 
-    /// The standing panels that serve this node, the fleet's first.
+    /// The default panels that serve this node, the fleet's first.
     pub fn panels_of(&self, node: NodeId) -> Vec<Vec<NodeId>> {
         let (place, all) = (self.place(node), self.nodes.len());
         let local = [self.basin_panel(place, all), self.team_panel(place, all)];

@@ -39,7 +39,7 @@ pub enum MailEvent {
 /// Those that concern the spool must be carried out in their order.
 #[derive(Clone, Debug)]
 pub enum MailEffect {
-    /// [Fill](Letter::fill), encode and send it, once the gate lets it out.
+    /// [Fill](Letter::fill), encode and send it, once the barrier lets it out.
     Post(NodeId, Box<Letter>),
     /// Keeps these bytes. They overlap no other piece, and need no sync. A failure needs no answer.
     Spool(Piece, Bytes),

@@ -6,9 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::Part;
 use super::dossier::DossierId;
 use super::runs::digest_of;
+use super::values::Part;
 use super::{Ledger, ShardKey};
 use crate::ids::PlanId;
 

@@ -30,7 +30,7 @@ pub fn assert_may_vote(cell: &TaskCell, terms: &Terms, me: StartId, vote: Vote) 
     }
     assert!(term.seats.contains(&me), "{me} votes without a seat in {term:?}");
     assert!(!cell.closed && !cell.is_given_up(), "{vote:?} is on a decided task: {cell:?}");
-    let earlier = || cell.standing_votes().filter(|it| it.voter == me.node && it.term >= term.id);
+    let earlier = || cell.binding_votes().filter(|it| it.voter == me.node && it.term >= term.id);
     assert!(
         earlier().next().is_none()
             || earlier().any(|it| cell.equals_of(it.run).contains(&vote.run))

@@ -6,14 +6,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::{Header, Latest, Part, Profile, Troubles, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
 use super::deeds::Deeds;
 use super::definitions::Definition;
 use super::estimates::Estimates;
 use super::handover::Handover;
-use super::late::Late;
 use super::lost::Sought;
 use super::pins::{PageId, PinPage};
 use super::posts::{Post, Posts};
@@ -25,8 +23,10 @@ use super::takeovers::Takeovers;
 use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use super::throttles::Throttles;
+use super::timing::Late;
 use super::twins::Twins;
 use super::unmet::Unmet;
+use super::values::{Header, Latest, Part, Profile, Troubles, Wants};
 use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::plan::StandingId;
 

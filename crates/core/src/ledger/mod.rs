@@ -5,7 +5,6 @@
 //! functions from what is known to the next fact.
 
 pub mod cabinet;
-pub mod cards;
 pub mod clocks;
 pub mod copies;
 pub mod decrees;
@@ -21,7 +20,6 @@ pub mod guards;
 pub mod handover;
 mod history;
 mod kinds;
-pub mod late;
 pub mod lost;
 pub mod pins;
 pub mod posts;
@@ -35,9 +33,11 @@ pub mod takeovers;
 pub mod task;
 pub mod terms;
 pub mod throttles;
+pub mod timing;
 pub mod twins;
 pub mod undoing;
 pub mod unmet;
+pub mod values;
 pub mod voting;
 mod withdrawal;
 mod writing;
@@ -50,8 +50,6 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::cards::Header;
-use self::cards::{Latest, Profile, Troubles, Wants};
 use self::copies::PackCell;
 use self::entry::Entry;
 pub use self::kinds::{Shard, ShardKey};
@@ -59,6 +57,8 @@ use self::runs::{Runs, Shared};
 pub use self::shard::{BatchId, SeriesId};
 use self::task::TaskCell;
 use self::terms::{Answer, PanelId, Terms};
+pub use self::values::Header;
+use self::values::{Latest, Profile, Troubles, Wants};
 pub use self::writing::Edit;
 use self::writing::{OnDisk, Writing};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
@@ -183,9 +183,9 @@ impl Ledger {
         self.add(ShardKey::Packs(SeriesId::of(pack)), Shard::Packs(Arc::new(runs)));
     }
 
-    /// Adds bytes as numbered [`Part`](cards::Part)s, each under the `key` of its number.
+    /// Adds bytes as numbered [`Part`](values::Part)s, each under the `key` of its number.
     pub fn add_parts(&mut self, bytes: &[u8], key: impl Fn(u32) -> ShardKey) {
-        for (part, number) in cards::Part::cut(bytes).zip(0..) {
+        for (part, number) in values::Part::cut(bytes).zip(0..) {
             self.add(key(number), part);
         }
     }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::Latest;
 use super::copies::PackCell;
 use super::runs::{Lattice, Runs, Shared};
 use super::shard::SERIES_PACKS;
+use super::values::Latest;
 use super::{Ledger, SeriesId, Shard, ShardKey};
 use crate::book::SharedPage;
 pub use crate::fingerprint::Fingerprint;

@@ -8,10 +8,10 @@ use std::ops::{Range, RangeInclusive};
 use rangemap::{RangeInclusiveSet, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use super::cards::next_revision;
 use super::runs::Lattice;
 use super::task::{Orders, TaskCell};
 use super::undoing::{OrderId, Stops};
+use super::values::next_revision;
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::StartId;
 use crate::plan::StandingId;

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::Latest;
 use super::pins::PageId;
+use super::values::Latest;
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{NameKey, NodeId};
 

@@ -29,13 +29,13 @@ impl TaskCell {
         }
     }
 
-    pub fn standing_votes(&self) -> impl Iterator<Item = &Vote> {
+    pub fn binding_votes(&self) -> impl Iterator<Item = &Vote> {
         self.votes.iter().filter(|vote| self.binds(vote.run))
     }
 
     pub(super) fn has_voted(&self, Voter { node, term }: Voter) -> bool {
         // A vote of a forgotten higher term can have replaced this start's vote for the same run.
-        self.standing_votes().any(|vote| vote.voter == node && vote.term >= term)
+        self.binding_votes().any(|vote| vote.voter == node && vote.term >= term)
     }
 
     /// The vote that this member should now cast. It backs one result of a task in each term.
@@ -56,7 +56,7 @@ impl TaskCell {
     /// A grounded run that is the same as the one that this member voted for, if that is passed over.
     /// It needs a vote of its own, which goes on binding if the other is refused.
     fn stand_in(&self, Voter { node, term }: Voter) -> Option<RunId> {
-        let own = || self.standing_votes().filter(|vote| vote.voter == node && vote.term >= term);
+        let own = || self.binding_votes().filter(|vote| vote.voter == node && vote.term >= term);
         let is_in_vain = |vote: &Vote| {
             vote.term == term && self.runs.iter().any(|it| it.id == vote.run && it.is_passed_over())
         };
@@ -77,10 +77,10 @@ impl TaskCell {
     fn choice(&self, term: TermId, finding: Option<&Finding>, verify: bool) -> Option<RunId> {
         let support = |run: RunId| {
             let equals = self.equals_of(run);
-            let votes = || self.standing_votes().filter(|vote| equals.contains(&vote.run));
+            let votes = || self.binding_votes().filter(|vote| equals.contains(&vote.run));
             (votes().filter(|vote| vote.term == term).count(), votes().count())
         };
-        (self.standing_votes().map(|vote| vote.run).filter(is_result).chain(self.saved_runs()))
+        (self.binding_votes().map(|vote| vote.run).filter(is_result).chain(self.saved_runs()))
             .filter(|&run| self.is_trusted(run, verify))
             .filter(|&run| self.respects(run, finding) && !self.awaits_saving(run))
             .max_by_key(|&run| (support(run), run))

@@ -2,10 +2,10 @@
 
 use super::frozen;
 use crate::ids::{NodeId, StartId};
-use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::task::{MarksByte, Orders, Round, Run, Skip, TaskCell, Withdrawal};
+use crate::ledger::timing::Timing;
 use crate::ledger::undoing::OrderId;
 
 pub fn runs(old: frozen::Tasks) -> Runs<TaskCell> {

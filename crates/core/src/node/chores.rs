@@ -41,12 +41,12 @@ impl Node {
         self.storage_mut().tidy();
         self.work_mut().excuse_cramped();
         self.plans_mut().expire_loans();
-        self.collapse();
+        self.compact_state();
         self.deliver();
         let is_old = last.is_none_or(|last| last / PROFILE_LIFE != self.cx.now / PROFILE_LIFE);
         self.transport_mut().publish_profile(is_old);
         self.transport_mut().tidy_shipments();
-        self.transport_mut().renew_couriers();
+        self.transport_mut().renew_send_queues();
         self.names_mut().review_wants();
         self.names_mut().forget_lists();
         self.save_clocks();

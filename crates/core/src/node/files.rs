@@ -6,8 +6,8 @@ use super::Node;
 use crate::ids::Hash;
 use crate::io::Refusal;
 use crate::ledger::ShardKey;
-use crate::ledger::cards::Part;
 use crate::ledger::decrees::{FILE_BYTES, FileId, FileKind};
+use crate::ledger::values::Part;
 
 impl Node {
     pub(super) fn spread(&mut self, kind: FileKind, bytes: &[u8]) -> Result<(), Refusal> {

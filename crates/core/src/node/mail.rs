@@ -103,10 +103,10 @@ impl Node {
         }
     }
 
-    /// Call at the end of a step, once the couriers have been given their packs.
+    /// Call at the end of a step, once the send queues have been given their packs.
     pub(super) fn post_letters(&mut self) {
         self.storage_mut().clear_spool();
-        self.transport_mut().save_legacies_in_time();
+        self.transport_mut().save_resume_points_in_time();
         // A pack that has been posted may be stored without a word of it ever coming back.
         if self.transport_mut().post_letters() {
             self.storage_mut().link_ended();
@@ -128,13 +128,13 @@ impl Node {
         tokens
     }
 
-    /// The number of the last edition of its state that this start has cut for that node.
-    pub fn edition_for(&self, reader: NodeId) -> u64 {
-        self.transport.correspondents().get(&reader).map_or(0, |it| it.editions.latest().0)
+    /// The number of the last delta of its state that this start has cut for that node.
+    pub fn delta_for(&self, reader: NodeId) -> u64 {
+        self.transport.correspondents().get(&reader).map_or(0, |it| it.deltas.latest().0)
     }
 
-    /// The number of the last edition of that start which this node has merged whole.
-    pub fn edition_of(&self, writer: StartId) -> u64 {
+    /// The number of the last delta of that start which this node has merged whole.
+    pub fn delta_of(&self, writer: StartId) -> u64 {
         self.transport.correspondents().get(&writer.node).map_or(0, |it| it.reading.level(writer))
     }
 }

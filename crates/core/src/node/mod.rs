@@ -10,9 +10,10 @@
 mod acceptance;
 mod access;
 mod chores;
-mod collapse;
 mod commands;
+mod compaction;
 mod context;
+mod dispatch;
 mod files;
 pub mod inspect;
 mod kinds;
@@ -22,8 +23,7 @@ mod plans;
 mod polling;
 mod recovery;
 mod retirement;
-mod rot;
-mod routing;
+mod salvage;
 mod sessions;
 mod signals;
 mod storage;
@@ -64,7 +64,7 @@ pub struct Node {
     work: Work,
     transport: Transport,
     files: BTreeSet<FileId>,
-    collapse: collapse::Collapse,
+    compaction: compaction::Compaction,
 }
 
 impl Node {
@@ -80,7 +80,7 @@ impl Node {
             work: Work::default(),
             transport: Transport::default(),
             files: BTreeSet::new(),
-            collapse: collapse::Collapse::default(),
+            compaction: compaction::Compaction::default(),
             cx,
         };
         node.transport_mut().expect_contacts();

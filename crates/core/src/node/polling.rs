@@ -48,7 +48,7 @@ impl Node {
         self.cx.sync.sign_sweeps(&self.cx.fleet, &self.cx.ledger);
         self.storage_mut().save_tickets();
         let newly_wanted = self.names_mut().take_newly_wanted();
-        self.transport_mut().dispatch(newly_wanted);
+        self.transport_mut().send_packs(newly_wanted);
         self.post_letters();
         self.transport_mut().push_in_time();
         self.names_mut().note_offers();

@@ -41,7 +41,7 @@ impl Node {
                 Record::Sent(first, count) => self.names_mut().load_sent(first, count),
                 Record::Missing(missing) => self.names_mut().load_missing(missing),
                 Record::Departed(..)
-                | Record::DepartedBundle(..)
+                | Record::DepartedCompressed(..)
                 | Record::Prints(..)
                 | Record::Remains(..) => old_names.push(record),
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
@@ -54,8 +54,12 @@ impl Node {
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::Trend(trend) => self.storage.resume_runway(trend),
                 Record::Bookmarks(writer, all) => self.transport_mut().load_bookmarks(writer, all),
-                Record::Legacy(reader, legacy) => self.transport_mut().load_legacy(reader, &legacy),
-                Record::Headway(headway) => self.storage_mut().load_headway(&headway),
+                Record::ResumePoint(reader, resume_point) => {
+                    self.transport_mut().load_resume_point(reader, &resume_point)
+                }
+                Record::SavedSweeps(saved_sweeps) => {
+                    self.storage_mut().load_saved_sweeps(&saved_sweeps)
+                }
                 Record::Tickets(tickets) => self.storage_mut().load_tickets(&tickets),
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Fetches(number, until, names) => {
@@ -87,7 +91,7 @@ impl Node {
         self.work_mut().count_lost_runs();
         self.settle();
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
-        self.storage_mut().stir_all();
+        self.storage_mut().recheck_all();
         self.storage_mut().retract_filed_tokens();
         self.cx.ledger.loaded_by = Some(self.cx.start);
         for plan in taken_over {
@@ -100,7 +104,7 @@ impl Node {
             self.acceptance_mut().search_old_plans();
         }
         self.settle();
-        self.collapse.quiet_version = self.cx.ledger.version();
+        self.compaction.quiet_version = self.cx.ledger.version();
     }
 
     /// Takes the volumes out of the records. Their plans are all noted as filed, and any that has

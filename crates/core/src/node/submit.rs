@@ -167,7 +167,7 @@ impl Node {
     }
 
     /// The first witnesses of a plan of which only the header is here. They need not be the fleet's
-    /// standing panel, if the plan was stored under disk format 1.4 or before nodes were added.
+    /// default panel, if the plan was stored under disk format 1.4 or before nodes were added.
     fn witnesses_in_header(&self, plan: &Plan) -> Option<Vec<NodeId>> {
         let undefined =
             self.plans.named(&plan.def().name).filter(|id| !self.plans.contains_key(id));

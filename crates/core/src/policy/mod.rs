@@ -21,8 +21,8 @@ pub use crate::figures::{Figure, Figures};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::Ledger;
-use crate::ledger::cards::Profile;
 use crate::ledger::clocks::Clocks;
+use crate::ledger::values::Profile;
 use crate::pack::Label;
 use crate::time::Millis;
 

@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use super::scope::Scope;
 use crate::ledger::{Ledger, Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 /// A list must cross whole, so it grows by no more than this. Pins and releases, which can be large,
 /// are listed first.
-const MOST_RELISTED: usize = 2 * Limits::REAL.message_keys;
+const MOST_RELISTED: usize = 2 * SizeLimits::REAL.message_keys;
 
 /// What a peer had when some session began. By default, nothing.
 #[derive(Clone, Debug, Default)]

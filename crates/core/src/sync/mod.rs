@@ -42,7 +42,7 @@ use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::known::Had;
-pub use self::letters::{Bookmark, Editions, Leaf, Legacy, Mark, Reading, Report};
+pub use self::letters::{Bookmark, Deltas, Leaf, Mark, Reading, Report, ResumePoint};
 use self::listing::{Choice, Listing, ShortDigest};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
@@ -54,7 +54,7 @@ use self::sweeps::{Sweep, SweepSet, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Header, Ledger, Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {
@@ -91,7 +91,7 @@ pub enum SyncMessage {
     SummaryPart(Vec<Listing>),
     /// To be signed once the receiver has all that came before, and has pulled what that named.
     Sweeps(Vec<Sweep>),
-    /// Ends an edition that was cut after its writer had heard from this start.
+    /// Ends a delta that was cut after its writer had heard from this start.
     WrittenFor(StartId),
     /// Before the summary, a digest of each slice of what the sender would list.
     Slices(Vec<ShortDigest>),
@@ -102,7 +102,7 @@ pub enum SyncMessage {
 #[derive(Debug)]
 pub struct Sync {
     me: StartId,
-    limits: Limits,
+    limits: SizeLimits,
     /// `None` on a node that takes everything.
     interest: Option<Interest>,
     sessions: BTreeMap<NodeId, Session>,
@@ -116,7 +116,7 @@ pub struct Sync {
     has_untold_sweeps: bool,
     /// Those that have come by letter, behind all that their writers knew, and are yet to be signed.
     mailed_sweeps: SweepSet,
-    /// This start has merged an edition that was written for it.
+    /// This start has merged a delta that was written for it.
     is_level_by_mail: bool,
 }
 
@@ -136,7 +136,7 @@ impl Sync {
     pub fn new(me: StartId, scoped: bool) -> Self {
         Self {
             me,
-            limits: Limits::REAL,
+            limits: SizeLimits::REAL,
             interest: scoped.then(|| Interest::new(me.node)),
             sessions: BTreeMap::new(),
             cursors: BTreeMap::new(),
@@ -150,7 +150,7 @@ impl Sync {
         }
     }
 
-    pub fn with_limits(self, limits: Limits) -> Self {
+    pub fn with_limits(self, limits: SizeLimits) -> Self {
         Self { limits, ..self }
     }
 

@@ -12,7 +12,7 @@ use super::listing::{ShortDigest, shorten};
 use crate::ledger::cabinet::Stubs;
 use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 /// Each costs a round trip.
 const MOST_ROUNDS: u8 = 4;
@@ -61,7 +61,7 @@ impl Narrowing {
     }
 
     /// The digests for another round, unless the list is now the cheaper thing to send.
-    pub fn ask(&mut self, limits: &Limits) -> Option<Vec<ShortDigest>> {
+    pub fn ask(&mut self, limits: &SizeLimits) -> Option<Vec<ShortDigest>> {
         let most = 2 * limits.message_keys;
         self.slices = self.slices.clamp(most.div_ceil(32), most);
         let length = self.lines.len() + self.stubs.iter().len();

@@ -16,10 +16,10 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::runs::{Lattice, Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 /// More than a full parcel and one more shard can have.
-const MOST_RUNS: usize = 4 * Limits::REAL.parcel_bytes;
+const MOST_RUNS: usize = 4 * SizeLimits::REAL.parcel_bytes;
 
 /// A code's high three bits are a rank among the recent cells, or one of the next three.
 const RECENT: usize = 5;

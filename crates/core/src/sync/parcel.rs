@@ -5,7 +5,7 @@ use rustc_hash::FxHashSet;
 use crate::ledger::runs::{Lattice, Runs};
 use crate::ledger::shard::CELL_BYTES;
 use crate::ledger::{Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 #[derive(Clone, Debug, Default)]
 pub struct Parcel(pub(super) Vec<(ShardKey, Shard)>);
@@ -13,7 +13,7 @@ pub struct Parcel(pub(super) Vec<(ShardKey, Shard)>);
 impl Parcel {
     /// Cuts shards, each of which fits its key, into parcels.
     pub fn cut(shards: Vec<(ShardKey, Shard)>) -> impl Iterator<Item = Self> {
-        Self::cut_at(shards, Limits::REAL.parcel_bytes)
+        Self::cut_at(shards, SizeLimits::REAL.parcel_bytes)
     }
 
     /// The same, with about this many bytes in each.

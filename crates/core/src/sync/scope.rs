@@ -13,10 +13,10 @@ use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::shard::Reach;
 use crate::ledger::{Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 /// Whether nodes take only what concerns their basins. That needs landers in every basin.
-pub fn is_scoped(fleet: &Fleet, limits: &Limits) -> bool {
+pub fn is_scoped(fleet: &Fleet, limits: &SizeLimits) -> bool {
     let carriers = fleet.nodes.iter().filter(|node| node.role != Role::Rover).count();
     let nodes = fleet.nodes.len();
     nodes > limits.basin_nodes && carriers * limits.basin_nodes / 2 >= nodes

@@ -16,12 +16,12 @@ use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
-use crate::limits::Limits;
+use crate::limits::SizeLimits;
 
 #[derive(Debug)]
 pub struct Session {
     peer: NodeId,
-    limits: Limits,
+    limits: SizeLimits,
     /// The peer's, once it has opened its side.
     pub start: Option<StartId>,
     stage: Stage,
@@ -64,7 +64,7 @@ enum Stage {
 }
 
 impl Session {
-    pub fn new(peer: NodeId, growth: usize, limits: Limits) -> Self {
+    pub fn new(peer: NodeId, growth: usize, limits: SizeLimits) -> Self {
         let (stage, pulls) = (Stage::AwaitingOpen, Pulls::default());
         Self {
             peer,
@@ -319,7 +319,7 @@ fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
 pub fn send_facts(
     mut shards: Vec<(ShardKey, Shard)>,
     level: Option<u64>,
-    limits: &Limits,
+    limits: &SizeLimits,
     send: &mut impl FnMut(SyncMessage),
 ) {
     let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);

@@ -110,7 +110,7 @@ pub struct Ticket(u32);
 
 /// What a node keeps over a restart. A sweep can take longer than any start on its way lasts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Headway {
+pub struct SavedSweeps {
     known: Vec<Sweep>,
     ended: u32,
     wanted: u32,
@@ -141,19 +141,22 @@ impl Sweeps {
         }
     }
 
-    pub fn resume(me: StartId, Headway { known, ended, wanted, under_way }: Headway) -> Self {
+    pub fn resume(
+        me: StartId,
+        SavedSweeps { known, ended, wanted, under_way }: SavedSweeps,
+    ) -> Self {
         let known = SweepSet(known.into_iter().map(|sweep| (sweep.by.node, sweep)).collect());
         Self { me, known, ended, wanted, under_way, is_unsaved: false }
     }
 
-    pub fn headway(&self) -> Headway {
+    pub fn saved_sweeps(&self) -> SavedSweeps {
         let Self { ended, wanted, under_way, .. } = *self;
-        Headway { known: self.known.0.values().cloned().collect(), ended, wanted, under_way }
+        SavedSweeps { known: self.known.0.values().cloned().collect(), ended, wanted, under_way }
     }
 
-    /// The headway, if it has changed since the last call.
-    pub fn take_unsaved(&mut self) -> Option<Headway> {
-        std::mem::take(&mut self.is_unsaved).then(|| self.headway())
+    /// What to save, if that has changed since the last call.
+    pub fn take_unsaved(&mut self) -> Option<SavedSweeps> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.saved_sweeps())
     }
 
     /// It changes whenever one of this node's own begins or ends.

@@ -7,12 +7,12 @@ use proptest::test_runner::RngSeed;
 
 use super::*;
 use crate::ids::{PackId, PlanId, RunId};
-use crate::ledger::cards::Part;
 use crate::ledger::copies::PackCell;
 use crate::ledger::definitions::Definition;
 use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::shard::{BATCH_TASKS, SERIES_PACKS};
 use crate::ledger::task::{Marks, MarksByte, TaskCell};
+use crate::ledger::values::Part;
 use crate::wire::Message;
 
 const NODES: u16 = 3;

@@ -3,7 +3,7 @@
 //! Node 0 is the keeper. Facts cross a link one at a time and in any order, and any of them can be
 //! lost. A letter is all that a node knew at one moment, and may be read at any later time, and again.
 
-use corvid_core::sync::sweeps::{Headway, SweepSet, Sweeps, Ticket};
+use corvid_core::sync::sweeps::{SavedSweeps, SweepSet, Sweeps, Ticket};
 use serde::Serialize;
 
 use crate::explore::{Broken, Model, bound, breaks, holds, holds_on_walks};
@@ -52,7 +52,7 @@ struct State {
     nodes: Vec<Node>,
     ticket: Ticket,
     /// A node's disk at some earlier time.
-    backup: Option<(usize, Facts, Headway)>,
+    backup: Option<(usize, Facts, SavedSweeps)>,
     letter: Option<(Facts, SweepSet)>,
     /// The keeper has begun a sweep in place of one that ended.
     has_one_ended: bool,
@@ -91,10 +91,10 @@ impl State {
     }
 
     /// The node starts with this on its disk.
-    fn resume(&mut self, index: usize, headway: Headway) {
+    fn resume(&mut self, index: usize, saved_sweeps: SavedSweeps) {
         let node = &mut self.nodes[index];
         node.life += 1;
-        node.sweeps = Sweeps::resume(start(index, node.life.wrapping_mul(167)), headway);
+        node.sweeps = Sweeps::resume(start(index, node.life.wrapping_mul(167)), saved_sweeps);
         self.hear(index, Facts::default(), SweepSet::default());
     }
 
@@ -153,10 +153,12 @@ impl Model for World {
             change(&mut next);
             steps.push((action, next));
         };
-        if let Some((a, facts, headway)) = state.backup.as_ref().filter(|_| state.lost_disks > 0) {
+        if let Some((a, facts, saved_sweeps)) =
+            state.backup.as_ref().filter(|_| state.lost_disks > 0)
+        {
             step(Action::Restore, &|it| {
                 (it.lost_disks, it.backup, it.nodes[*a].facts) = (it.lost_disks - 1, None, *facts);
-                it.resume(*a, headway.clone());
+                it.resume(*a, saved_sweeps.clone());
             });
         }
         for (a, Node { facts, was_told, sweeps, .. }) in state.nodes.iter().enumerate() {
@@ -190,11 +192,11 @@ impl Model for World {
                 });
                 step(Action::Resume(a), &|it| {
                     it.restarts -= 1;
-                    it.resume(a, sweeps.headway());
+                    it.resume(a, sweeps.saved_sweeps());
                 });
             }
             if self.has_backups && state.lost_disks > 0 && state.backup.is_none() {
-                step(Action::BackUp(a), &|it| it.backup = Some((a, *facts, sweeps.headway())));
+                step(Action::BackUp(a), &|it| it.backup = Some((a, *facts, sweeps.saved_sweeps())));
             }
             if state.lost_disks > 0 && a != 0 {
                 step(Action::LoseDisk(a), &|it| {

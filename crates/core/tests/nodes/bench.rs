@@ -10,7 +10,7 @@ use corvid_core::Node;
 use corvid_core::fleet::{Fleet, Kind, NodeSpec, Role};
 use corvid_core::ids::{Hash, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use corvid_core::io::{
-    Boot, Command, Effect, Event, Job, Limits, Notice, Refusal, Reply, Staged, Write,
+    Boot, Command, Effect, Event, Job, Notice, Refusal, Reply, SizeLimits, Staged, Write,
 };
 use corvid_core::pack::Blob;
 use corvid_core::plan::PlanDef;
@@ -57,7 +57,7 @@ pub struct Bench {
     /// The nodes whose runs are unsure.
     pub unsure: BTreeSet<usize>,
     /// For the nodes that start from now on.
-    pub limits: Limits,
+    pub limits: SizeLimits,
     starts: u8,
 }
 
@@ -105,7 +105,7 @@ impl Bench {
             finals,
             slow_jobs,
             unsure,
-            limits: Limits::REAL,
+            limits: SizeLimits::REAL,
             starts: 0,
         };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::Command;
-use corvid_core::ledger::cards::Part;
 use corvid_core::ledger::runs::Shared;
+use corvid_core::ledger::values::Part;
 use corvid_core::ledger::{Header, Shard};
 use corvid_core::migrate::frozen;
 use corvid_core::plan::{BlockDef, Draft, PlanDef};

@@ -5,10 +5,8 @@ use std::fmt::Debug;
 
 use corvid_core::ids::{NameKey, NodeId, PlanId, RunId, StartId};
 use corvid_core::io::Lease;
-use corvid_core::ledger::cards::{Header, Part, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
-use corvid_core::ledger::late::Timing;
 use corvid_core::ledger::pins::PinPage;
 use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
@@ -17,8 +15,10 @@ use corvid_core::ledger::task::{
     Cause, Failure, Marks, Motion, Orders, Round, Skip, TaskCell, Token, Vote, Withdrawal,
 };
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
+use corvid_core::ledger::timing::Timing;
 use corvid_core::ledger::twins::Twins;
 use corvid_core::ledger::undoing::{OrderId, Stops, Tally};
+use corvid_core::ledger::values::{Header, Part, Wants};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;

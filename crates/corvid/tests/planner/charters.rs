@@ -279,7 +279,7 @@ fn the_home_names_a_program_that_no_host_has() {
 }
 
 #[test]
-fn added_landers_leave_the_standing_panel_as_it_was() {
+fn added_landers_leave_the_default_panel_as_it_was() {
     let fleet = Deployed::of(4, 4);
     fleet.0.isolate("r1");
     fleet.init("desk", 4, "[[node]]\nname = 'l{1..5}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 0\n[kind.k]\nsynthetic = true");

@@ -185,10 +185,10 @@ fn a_plan_finishes_through_a_folder_that_is_copied_carelessly() {
 #[test]
 fn a_fleet_whose_file_lists_no_keys_writes_letters_and_init_then_lists_them() {
     let mission = Mission::new();
-    let Charter { mut terms, .. } = Charter::read(&mission.0.path("desk/fleet.toml")).unwrap();
-    let keys = std::mem::take(&mut terms.keys);
+    let Charter { mut clauses, .. } = Charter::read(&mission.0.path("desk/fleet.toml")).unwrap();
+    let keys = std::mem::take(&mut clauses.keys);
     let authority = Authority::load(&mission.0.path("desk/authority")).unwrap();
-    let as_of_0_4 = Charter::sign(&mission.0.read("fleet.toml"), &terms, &authority).unwrap();
+    let as_of_0_4 = Charter::sign(&mission.0.read("fleet.toml"), &clauses, &authority).unwrap();
     for dir in ["desk", "desk/nodes/earth", "desk/nodes/lander", "desk/nodes/rover"] {
         mission.0.write(&format!("{dir}/fleet.toml"), &as_of_0_4);
         mission.0.write(&format!("{dir}/fleet.toml.issued"), &as_of_0_4);
@@ -199,7 +199,7 @@ fn a_fleet_whose_file_lists_no_keys_writes_letters_and_init_then_lists_them() {
 
     mission.init(&format!("{MARS}{EARTH}"), "");
     assert_eq!(keys.len(), 3);
-    assert_eq!(Charter::read(&mission.0.path("desk/fleet.toml")).unwrap().terms.keys, keys);
+    assert_eq!(Charter::read(&mission.0.path("desk/fleet.toml")).unwrap().clauses.keys, keys);
 }
 
 #[test]

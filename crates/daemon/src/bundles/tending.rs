@@ -58,7 +58,7 @@ fn dataset(part: &str) -> String {
 impl Tending {
     pub async fn tend(&mut self, handle: &Handle, charter: &Charter) -> Result<(), Trouble> {
         let depot = charter.depot.clone();
-        let bundles = &charter.terms.bundles;
+        let bundles = &charter.clauses.bundles;
         let mut all = BTreeSet::new();
         for bundle in bundles.values() {
             all.extend(self.parts_of(&depot, bundle));

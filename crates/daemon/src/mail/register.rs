@@ -27,7 +27,7 @@ impl Register {
         let entry = |route: &Route| {
             let carrier = Some(match route.way {
                 Way::Folder { .. } => "folder",
-                Way::Bundles { .. } => "bundles",
+                Way::Bpv7Bundles { .. } => "bundles",
                 Way::Datagrams(_) => "datagrams",
             });
             Some((route.peer?, Entry { carrier, ..Entry::default() }))

@@ -90,7 +90,7 @@ impl Mail {
                 None => Err("endpoint needs mail.agent and mail.endpoint".into()),
                 Some((_, own)) if own == to => Err("endpoint is this node's own".into()),
                 Some((address, endpoint)) => {
-                    Ok(Way::Bundles { agent: Agent { address, endpoint }, to })
+                    Ok(Way::Bpv7Bundles { agent: Agent { address, endpoint }, to })
                 }
             },
             (None, None, None, Some(address)) => {

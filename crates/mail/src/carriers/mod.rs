@@ -1,6 +1,6 @@
 //! A node's carriers, behind one pair of queues.
 
-mod bundles;
+mod bpv7;
 mod datagrams;
 mod folder;
 pub mod radio;
@@ -16,7 +16,7 @@ use corvid_core::time::Millis;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-pub use self::bundles::{Agent, Endpoint};
+pub use self::bpv7::{Agent, Endpoint};
 use self::route::{Outlet, Timetable};
 use crate::pass::{Oracle, Pass, Scales};
 
@@ -55,7 +55,7 @@ pub enum Way {
         inbox: PathBuf,
         outbox_bytes: u64,
     },
-    Bundles {
+    Bpv7Bundles {
         agent: Agent,
         to: Endpoint,
     },
@@ -67,7 +67,7 @@ impl fmt::Display for Way {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Folder { outbox, .. } => outbox.display().fmt(f),
-            Self::Bundles { agent, .. } => agent.address.fmt(f),
+            Self::Bpv7Bundles { agent, .. } => agent.address.fmt(f),
             Self::Datagrams(address) => address.fmt(f),
         }
     }
@@ -116,12 +116,12 @@ impl Carriers {
                         lifetime,
                     )?)
                 }
-                Way::Bundles { agent, to } => {
-                    let client = bundles::Client::new(agent.clone(), lifetime)?;
+                Way::Bpv7Bundles { agent, to } => {
+                    let client = bpv7::Client::new(agent.clone(), lifetime)?;
                     if agents.insert(agent) {
                         tasks.spawn(client.clone().receive(deliver.clone()));
                     }
-                    Outlet::Bundles(client, to)
+                    Outlet::Bpv7Bundles(client, to)
                 }
                 Way::Datagrams(address) => Outlet::Datagrams(datagrams::Transmitter::new(address)),
             };

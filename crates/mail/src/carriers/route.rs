@@ -8,7 +8,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{MINUTE, Millis};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Endpoint, Passes, Route, Way, bundles, datagrams, folder};
+use super::{Endpoint, Passes, Route, Way, bpv7, datagrams, folder};
 use crate::pass::{Oracle, Outlook, Pass, Posting, Scales, Terms};
 use crate::warning::Warning;
 
@@ -21,7 +21,7 @@ const READY_LIMIT: Duration = Duration::from_secs(30);
 
 pub enum Outlet {
     Folder(folder::Outbox),
-    Bundles(bundles::Client, Endpoint),
+    Bpv7Bundles(bpv7::Client, Endpoint),
     Datagrams(datagrams::Transmitter),
 }
 
@@ -102,7 +102,7 @@ impl Outlet {
     async fn check(&mut self) -> io::Result<()> {
         match self {
             Self::Folder(outbox) => outbox.check().await,
-            Self::Bundles(agent, _) => agent.register().await,
+            Self::Bpv7Bundles(agent, _) => agent.register().await,
             Self::Datagrams(transmitter) => transmitter.aim().await,
         }
     }
@@ -117,7 +117,7 @@ impl Outlet {
         let due = Instant::now() + scales.airtime(&letter, letter.bytes.len(), terms.bps);
         match self {
             Self::Folder(outbox) => outbox.put(letter.bytes).await?,
-            Self::Bundles(agent, to) => agent.send(*to, &letter.bytes).await?,
+            Self::Bpv7Bundles(agent, to) => agent.send(*to, &letter.bytes).await?,
             Self::Datagrams(transmitter) => {
                 taken.send(()).ok();
                 return transmitter.send(&letter, terms, scales).await;

@@ -45,7 +45,7 @@ async fn letters_pass_as_bundles_also_after_the_agent_has_forgotten_all() {
     let server = axum::Router::new().fallback(answer).with_state(queue.clone());
     tokio::spawn(axum::serve(listener, server).into_future());
 
-    let mut earth = Carriers::start(config(EARTH, MARS, Way::Bundles { agent, to })).unwrap();
+    let mut earth = Carriers::start(config(EARTH, MARS, Way::Bpv7Bundles { agent, to })).unwrap();
     let pass = soon(earth.passes.recv()).await.unwrap();
     for letter in [vec![1], vec![2; MAX_LETTER_BYTES]] {
         assert!(post(&pass, &letter).await);

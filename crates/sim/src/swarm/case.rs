@@ -8,7 +8,7 @@ mod sleep;
 use std::ops::Range;
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Limits;
+use corvid_core::io::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::Scenario;
 use rand::rngs::SmallRng;
@@ -325,8 +325,8 @@ impl Case {
     }
 }
 
-fn small_limits(dice: &mut Dice) -> Limits {
-    Limits {
+fn small_limits(dice: &mut Dice) -> SizeLimits {
+    SizeLimits {
         basin_nodes: dice.pick(&[6, 8]),
         parcel_bytes: dice.pick(&[100, 2_000]),
         message_keys: dice.pick(&[3, 30]),

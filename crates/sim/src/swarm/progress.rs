@@ -334,7 +334,7 @@ pub fn plan_id(world: &Simulation, nodes: &[NodeId], place: usize) -> Option<Pla
 }
 
 fn has_votes_to_give_up(cell: &TaskCell) -> bool {
-    cell.standing_votes().any(|vote| matches!(Motion::from(vote.run), Motion::GiveUp(_)))
+    cell.binding_votes().any(|vote| matches!(Motion::from(vote.run), Motion::GiveUp(_)))
 }
 
 /// Whether the node knows a seal over the name whose list lacks it.

@@ -45,8 +45,8 @@ pub struct Host {
     pub(super) consigned: FxHashMap<PackId, SharedManifest>,
     /// The packs whose pieces it has just been sent from a rotten copy.
     pub(super) rotten_in_post: BTreeSet<PackId>,
-    /// The tokens that correspondents knew as they cut the editions that it has yet to merge.
-    pub(super) editions: BTreeMap<(StartId, u64), TokenSnapshot>,
+    /// The tokens that correspondents knew as they cut the deltas that it has yet to merge.
+    pub(super) deltas: BTreeMap<(StartId, u64), TokenSnapshot>,
     pub(super) waiting: Vec<Request>,
 
     pub(super) radio: Option<Radio>,
@@ -104,7 +104,7 @@ impl Host {
             waiting: Vec::new(),
             consigned: FxHashMap::default(),
             rotten_in_post: BTreeSet::new(),
-            editions: BTreeMap::new(),
+            deltas: BTreeMap::new(),
             radio: spec.radio_bps.map(Radio::new),
             contacts: Vec::new(),
             links: BTreeMap::new(),

@@ -1,8 +1,8 @@
 //! Some hosts with all the links between them, and the loop that moves them on.
 
 mod clients;
+mod deltas;
 mod deriving;
-mod editions;
 mod faults;
 mod findings;
 mod holds;

@@ -9,7 +9,7 @@ use corvid_audit::Clock;
 use corvid_audit::evidence::Evidence;
 use corvid_core::Node;
 use corvid_core::ids::{JobId, NodeId, PackId, StartId};
-use corvid_core::io::gate::StepNumber;
+use corvid_core::io::barrier::StepNumber;
 use corvid_core::io::mail::MailEvent;
 use corvid_core::io::{Boot, Effect, Event, Notice, Staged};
 use corvid_core::record::Record;
@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::writer::Writer;
 use super::clients::Receipt;
-use super::editions::Watch;
+use super::deltas::Watch;
 use super::jobs::Running;
 use super::mail::Posted;
 use super::sessions::Session;
@@ -42,7 +42,7 @@ pub struct Process {
     /// While it is frozen, what it will find on waking.
     pub backlog: Option<Vec<Stimulus>>,
     pub sessions: FxHashMap<NodeId, Session>,
-    pub editions: FxHashMap<NodeId, Watch>,
+    pub deltas: FxHashMap<NodeId, Watch>,
     /// When it began, and whether it has read a letter that was posted since.
     pub began: Micros,
     pub has_read_fresh_letter: bool,
@@ -103,7 +103,7 @@ impl World {
             clock: Clock::start(now, host.drift_ppm),
             backlog: None,
             sessions: FxHashMap::default(),
-            editions: FxHashMap::default(),
+            deltas: FxHashMap::default(),
             began: self.time,
             has_read_fresh_letter: false,
             jobs: BTreeMap::new(),
@@ -271,7 +271,7 @@ impl World {
         if process.idle_polls > MOST_IDLE_POLLS {
             return self.breach(id, "keeps asking to be polled at once, and does nothing".into());
         }
-        self.watch_editions(id, &step);
+        self.watch_deltas(id, &step);
         self.pass_step(id, step);
         self.set_timer(id);
     }

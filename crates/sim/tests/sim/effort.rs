@@ -3,7 +3,7 @@
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Limits;
+use corvid_core::io::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_sim::{Options, Script, Simulation};
 
@@ -31,7 +31,7 @@ fn jam() -> Result<(Simulation, [NodeId; 3]), Box<dyn Error>> {
         "[[tasks]]\nname = 'out/{{1..{RESULTS}}}'\nkind = 'work'\nruntime = '1s'\n\
          output_size = '6 MB'\ndeadline = '1h'\nnear = 'lander-1'"
     );
-    let limits = Limits { crowd_items: 100, ..Limits::REAL };
+    let limits = SizeLimits { crowd_items: 100, ..SizeLimits::REAL };
     let mut world = Script::new()
         .nodes("rover", 1, "storage = '500 GB'\nslots = 0")
         .landers(2)

@@ -147,7 +147,7 @@ fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
 }
 
 #[test]
-fn a_rover_that_comes_back_inside_a_cut_keeps_the_standing_panel() -> Outcome {
+fn a_rover_that_comes_back_inside_a_cut_keeps_the_default_panel() -> Outcome {
     for (minutes, fault) in [(20, RESTART), (20, FaultKind::Wipe { lasting: SECOND })] {
         let mut world = (Script::new().rovers(10, "1 GB").landers(3))
             .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
@@ -306,7 +306,7 @@ fn with_seven_deputies_one_may_be_cut_off_when_a_lander_is_lost_and_the_home_res
 }
 
 #[test]
-fn the_standing_panel_is_kept_up_though_a_witness_is_retired_before_its_first_term() -> Outcome {
+fn the_default_panel_is_kept_up_though_a_witness_is_retired_before_its_first_term() -> Outcome {
     let mut world = (Script::new().rovers(4, "1 GB").landers(3))
         .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
         .with("[[submit]]\nat = '10h'\nnode = 'lander-1'\nplan = 'late.toml'")

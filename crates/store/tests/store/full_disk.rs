@@ -233,7 +233,7 @@ fn an_upgrade_that_does_not_fit_says_what_it_needs_and_leaves_the_earlier_format
     let upgrade = || {
         let mut disk = Disk::open(&dir);
         assert_eq!((disk.records.len(), disk.damage), (1, vec![]));
-        let record = |number| Write::Put(Record::DepartedBundle(number, 1, vec![7; 3 * KB]));
+        let record = |number| Write::Put(Record::DepartedCompressed(number, 1, vec![7; 3 * KB]));
         disk.store.apply((0..700).map(record).collect());
         disk.committer.commit()
     };

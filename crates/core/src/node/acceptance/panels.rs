@@ -6,10 +6,10 @@ use super::following::Circle;
 use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting, is_turn_over};
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId, StartId};
-use crate::ledger::cards::next_revision;
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::terms::{Answer, Candidacy, PanelId, TermId, Terms};
+use crate::ledger::values::next_revision;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::AcceptanceMut;
 use crate::sync::is_scoped;
@@ -42,7 +42,7 @@ pub struct Panels {
 
 #[derive(Debug, Default)]
 struct Panel {
-    /// Empty until a plan names them, or they are this node's standing panel.
+    /// Empty until a plan names them, or they are this node's default panel.
     witnesses: Vec<NodeId>,
     /// Each with its [`SEASON`] and size.
     plans: BTreeMap<PlanId, (Millis, u32)>,
@@ -185,7 +185,7 @@ impl AcceptanceMut<'_> {
         // Only a panel that has a term can replace a lost witness, so this one waits for no plan.
         if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_standing, true)
         {
-            for witnesses in self.selection().own_standing_panels() {
+            for witnesses in self.selection().own_default_panels() {
                 self.acceptance.panels.add(witnesses);
             }
         }

@@ -1,7 +1,7 @@
 //! Choosing a plan's witnesses.
 //!
 //! A plan's id covers its witnesses, so they follow from the plan and the fleet file alone: those
-//! that the plan names, or else a standing panel. What a node has seen can only make it refuse the plan.
+//! that the plan names, or else a default panel. What a node has seen can only make it refuse the plan.
 //! The witnesses open a panel's first term, and later terms replace any that are lost.
 
 use std::cmp::Reverse;
@@ -73,9 +73,9 @@ impl Selection<'_> {
         nodes.into_iter().map(|&node| &*self.cx.fleet.node(node).name).collect()
     }
 
-    /// The standing panels whose first term this node sees to. A team's rovers see to its panel, and
+    /// The default panels whose first term this node sees to. A team's rovers see to its panel, and
     /// the landers to any other that has one.
-    pub(super) fn own_standing_panels(&self) -> Vec<Vec<NodeId>> {
+    pub(super) fn own_default_panels(&self) -> Vec<Vec<NodeId>> {
         let (me, fleet) = (self.cx.me, &self.cx.fleet);
         let is_lander = |node| fleet.role(node) == Role::Lander;
         let mut panels = fleet.panels_of(me);

@@ -22,7 +22,7 @@ use crate::absence::{Absences, Timetable};
 use crate::book::Register;
 use crate::fleet::{Fleet, Forecast, NodeSpec};
 use crate::ids::{NodeId, StartId};
-use crate::io::{Boot, Effect, Limits, Notice, Step, Write};
+use crate::io::{Boot, Effect, Notice, SizeLimits, Step, Write};
 use crate::ledger::Ledger;
 use crate::ledger::clocks::Clocks;
 use crate::policy::{Habits, Policy};
@@ -42,7 +42,7 @@ pub struct Context {
     pub me: NodeId,
     pub start: StartId,
     pub data_scale: u64,
-    pub limits: Limits,
+    pub limits: SizeLimits,
     pub policy: RefCell<Box<dyn Policy>>,
     pub habits: Habits,
     /// The local clock.

@@ -2,7 +2,7 @@
 //!
 //! Names travel only with their packs, so there is no catalogue of the fleet's data to consult.
 
-use super::stage::standing_runs;
+use super::stage::live_runs;
 use super::{Firmness, Inspector, Stage};
 use crate::ids::{NameKey, NodeId, PackId, RunId, TaskId};
 use crate::ledger::rolls::Fingerprint;
@@ -109,8 +109,7 @@ impl Inspector<'_> {
             return Some((*cell.accepted.first()?, Firmness::Accepted));
         }
         let firmness = |saved| if saved { Firmness::Saved } else { Firmness::Local };
-        let results =
-            standing_runs(cell).map(|run| (run.id, firmness(run.marks.has(Marks::SAVED))));
+        let results = live_runs(cell).map(|run| (run.id, firmness(run.marks.has(Marks::SAVED))));
         results.max_by_key(|&(_, firmness)| firmness)
     }
 

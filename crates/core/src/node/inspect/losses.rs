@@ -9,7 +9,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::Inspector;
-use super::stage::standing_runs;
+use super::stage::live_runs;
 use crate::book::Part;
 use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
@@ -101,7 +101,7 @@ impl Inspector<'_> {
     pub fn lost_result(&self, task: TaskId) -> Option<NodeId> {
         let cell = self.cell(task).filter(|cell| !cell.closed)?;
         let mut maker = None;
-        for run in standing_runs(cell) {
+        for run in live_runs(cell) {
             if run.marks.has(Marks::SAVED) || !self.is_retired(run.id.start.node) {
                 return None;
             }

@@ -22,7 +22,7 @@ impl Inspector<'_> {
             node,
             posted: it.last_posted.map(|at| self.now - at),
             read: it.last_read.map(|at| self.now - at),
-            unconfirmed_bytes: it.shipments.bytes() + it.editions.backlog_bytes() as u64,
+            unconfirmed_bytes: it.shipments.bytes() + it.deltas.backlog_bytes() as u64,
         })
         .collect()
     }

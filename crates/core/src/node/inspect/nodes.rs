@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::Inspector;
 use crate::ids::{NodeId, PackId};
-use crate::ledger::cards::Profile;
+use crate::ledger::values::Profile;
 use crate::node::Shortage;
 use crate::policy::{Figure, is_short_runway};
 use crate::time::{MINUTE, Millis};

@@ -10,14 +10,14 @@ use std::ops::Range;
 use self::hindrances::{Looks, gathers};
 use super::Case;
 use super::expectations::{Fate, Fates, Inquiry, Outlook, Sources};
-use super::stage::standing_runs;
+use super::stage::live_runs;
 use super::{Inspector, PlanState, Stage};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::estimates::Class;
-use crate::ledger::late::Timing;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
+use crate::ledger::timing::Timing;
 use crate::node::plans::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
 use crate::plan::{Block, Plan};
@@ -370,7 +370,7 @@ impl<'a> Inspector<'a> {
             Stage::Skipped => Err(Fate::Lost(Limit::MissingInputs)),
             _ if due <= view.now => Err(Fate::Lost(Limit::Overdue)),
             Stage::Local | Stage::Saved => {
-                let maker = standing_runs(cell).next().map_or(view.me, |run| run.id.start.node);
+                let maker = live_runs(cell).next().map_or(view.me, |run| run.id.start.node);
                 Ok((self.in_fleet(maker), NextStep::Trip))
             }
             Stage::Waiting | Stage::Unknown => {

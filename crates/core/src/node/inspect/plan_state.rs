@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::stage::{Case, Chances, Stage, standing_runs};
+use super::stage::{Case, Chances, Stage, live_runs};
 use super::{Inspector, Taint};
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::Order;
 use crate::ledger::deeds::Deed;
-use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::{TaskCell, is_result};
 use crate::ledger::terms::Base;
+use crate::ledger::timing::Timing;
 use crate::ledger::undoing::OrderId;
 use crate::ledger::{BatchId, Header};
 use crate::node::plans::{due, fact_of};
@@ -331,7 +331,7 @@ impl PlanState {
 
     pub(super) fn has_result(&self, task: u32) -> bool {
         let mut cells = self.runs(task..task + 1).filter_map(|(_, cell)| cell);
-        cells.any(|cell| standing_runs(cell).next().is_some())
+        cells.any(|cell| live_runs(cell).next().is_some())
     }
 
     /// The runs of tasks that this node follows.
@@ -381,9 +381,7 @@ impl PlanState {
             if cell.cancelled() && !cell.closed && stage != Stage::Cancelled {
                 progress.marked += count;
             }
-            if let (Stage::Local, Some(run)) =
-                (stage, standing_runs(cell).max_by_key(|it| it.epoch))
-            {
+            if let (Stage::Local, Some(run)) = (stage, live_runs(cell).max_by_key(|it| it.epoch)) {
                 *progress.makers.entry(run.id.start.node).or_default() += count;
             }
             if stage.is_on_its_way() {

@@ -55,7 +55,7 @@ impl Stage {
 }
 
 /// The runs that gave a result which is not refused or deleted, those that a claim gave up on included.
-pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
+pub(super) fn live_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.runs.iter().filter(|run| run.stands() && !run.is_deleted())
 }
 
@@ -140,7 +140,7 @@ impl Chances {
             }
             (Some(_), _) => Stage::Failing,
             // It runs again, but a result that was given up on or passed over can still be accepted.
-            (_, Phase::Held | Phase::Failed) => standing_runs(cell)
+            (_, Phase::Held | Phase::Failed) => live_runs(cell)
                 .map(|run| if run.marks.has(Marks::SAVED) { Stage::Saved } else { Stage::Local })
                 .max()
                 .unwrap_or(Stage::Waiting),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::stage::standing_runs;
+use super::stage::live_runs;
 use super::{Dataset, DeadEnd, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
@@ -143,7 +143,7 @@ impl Inspector<'_> {
                 }
                 wait => wait,
             },
-            Stage::Local => standing_runs(cell)
+            Stage::Local => live_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
             Stage::Saved => self.wait_to_accept(task, cell, block.verify),
@@ -299,7 +299,7 @@ impl Inspector<'_> {
         let Some(base) = terms.base.as_ref().filter(|_| terms.proposed.is_empty()) else {
             return Wait::Term(terms.parties().into_iter().collect());
         };
-        let votes = || cell.standing_votes().filter(|vote| vote.term == base.term.id);
+        let votes = || cell.binding_votes().filter(|vote| vote.term == base.term.id);
         let has_voted = |node| votes().any(|vote| vote.voter == node);
         let cast = base.term.seats.iter().filter(|seat| has_voted(seat.node)).count();
         let needed = majority(base.term.seats.len()).saturating_sub(cast);

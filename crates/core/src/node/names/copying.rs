@@ -12,9 +12,9 @@ use std::ops::Range;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
-use crate::ledger::cards::{Latest, next_revision};
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
+use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
 use crate::time::{HOUR, Millis, SECOND, SOL};
@@ -38,7 +38,7 @@ pub struct Copying {
     /// Where a question begins that cannot list all. It moves on, since some pages may be nowhere.
     first_asked: PackId,
     /// The nodes whose question or answer has changed since the last turn.
-    stirred: BTreeSet<NodeId>,
+    to_recheck: BTreeSet<NodeId>,
     askers: BTreeSet<NodeId>,
     /// The nodes that were not gone at the last survey, and the ledger's version then.
     present: Vec<NodeId>,
@@ -56,7 +56,7 @@ impl Copying {
 
 impl NamesMut<'_> {
     pub fn pages_changed(&mut self, asker: NodeId) {
-        self.names.copying.stirred.insert(asker);
+        self.names.copying.to_recheck.insert(asker);
         self.names.copying.askers.insert(asker);
     }
 
@@ -68,11 +68,12 @@ impl NamesMut<'_> {
         if self.cx.now >= self.names.copying.next_survey {
             self.survey_pages();
         }
-        if self.names.copying.stirred.is_empty() || !self.cx.is_due(self.names.copying.next_turn) {
+        if self.names.copying.to_recheck.is_empty() || !self.cx.is_due(self.names.copying.next_turn)
+        {
             return;
         }
         self.names.copying.next_turn = self.cx.now + TURN_GAP;
-        for asker in std::mem::take(&mut self.names.copying.stirred) {
+        for asker in std::mem::take(&mut self.names.copying.to_recheck) {
             if asker == self.cx.me {
                 self.take_pages_and_ask();
             } else {
@@ -118,9 +119,9 @@ impl NamesMut<'_> {
         let next = copying.lacking.runs_around(copying.first_asked).nth(QUESTION_RUNS);
         copying.first_asked =
             next.map(|(start, seqs)| PackId { start, seq: seqs.start }).unwrap_or_default();
-        copying.stirred.extend(&copying.askers);
+        copying.to_recheck.extend(&copying.askers);
         if !copying.lacking.is_empty() {
-            copying.stirred.insert(cx.me);
+            copying.to_recheck.insert(cx.me);
         }
     }
 

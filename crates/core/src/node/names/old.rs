@@ -46,8 +46,8 @@ impl NamesMut<'_> {
             let key = record.key();
             match record {
                 Record::Departed(number, entries) => departed.push((number, entries)),
-                Record::DepartedBundle(number, _, bundle) => {
-                    let entries = packed::unpack(&bundle, u32::MAX as usize);
+                Record::DepartedCompressed(number, _, compressed) => {
+                    let entries = packed::unpack(&compressed, u32::MAX as usize);
                     departed.push((number, entries.expect("this node packed them")));
                 }
                 Record::Remains(pack, Remains { names, bytes }) => {

@@ -13,7 +13,7 @@ use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
-use crate::node::collapse::OLD;
+use crate::node::compaction::OLD;
 use crate::node::signals::Signal;
 use crate::node::storage::{Place, Stored};
 use crate::pack::SharedManifest;

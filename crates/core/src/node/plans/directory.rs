@@ -13,7 +13,7 @@ use super::filed::{Entry, Filed};
 use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::ledger::runs::digest_of;
-use crate::node::collapse::OLD;
+use crate::node::compaction::OLD;
 use crate::plan::{Outline, Plan, Prefixes, Series};
 use crate::time::Millis;
 use crate::vault::PackSet;

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use crate::ids::PlanId;
 use crate::io::{Order, Refusal, Write};
-use crate::ledger::cards::dated_revision;
 use crate::ledger::task::{Orders, Run, TaskCell, Withdrawal};
 use crate::ledger::undoing::{OrderId, Stops};
+use crate::ledger::values::hybrid_timestamp;
 use crate::node::access::PlansMut;
 use crate::plan::MAX_PRIORITY;
 use crate::record::{Record, RecordKey};
@@ -90,13 +90,13 @@ pub fn check_priority(priority: u8) -> Result<(), Refusal> {
 /// retry holds. Of two other orders, the later does.
 pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Option<TaskCell> {
     fn next<T>(known: Option<(u32, T)>, at: Millis, value: T) -> Option<(u32, T)> {
-        Some((dated_revision(known.map(|(revision, _)| revision), at), value))
+        Some((hybrid_timestamp(known.map(|(revision, _)| revision), at), value))
     }
     let known = cell.orders.as_deref().cloned().unwrap_or_default();
     let (mut orders, mut fact) = (Orders::default(), TaskCell::default());
     match order {
         Order::Withdraw { reason, successor } => {
-            let revision = dated_revision(known.withdrawn.map(|it| it.revision), at);
+            let revision = hybrid_timestamp(known.withdrawn.map(|it| it.revision), at);
             let (reason, successor) = (reason.clone(), successor.clone());
             orders.withdrawn = Some(Withdrawal { revision, reason, successor });
         }

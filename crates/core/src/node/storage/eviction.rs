@@ -27,7 +27,7 @@ const TIME_TO_TELL: Millis = 5 * SECOND;
 
 /// How far an eviction goes among the copies that may be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
+enum EvictionLevel {
     Cached,
     /// Also those that this node has a use for.
     Needed,
@@ -44,12 +44,12 @@ enum Reach {
 }
 
 impl Tenant {
-    fn reach(self) -> Reach {
+    fn level(self) -> EvictionLevel {
         match self {
-            Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => Reach::Cached,
-            Self::Repair | Self::Asked => Reach::Needed,
-            Self::Output => Reach::Pinned,
-            Self::Instrument => Reach::Stranded,
+            Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => EvictionLevel::Cached,
+            Self::Repair | Self::Asked => EvictionLevel::Needed,
+            Self::Output => EvictionLevel::Pinned,
+            Self::Instrument => EvictionLevel::Stranded,
         }
     }
 }
@@ -63,19 +63,19 @@ impl StorageMut<'_> {
         if self.taken_bytes() + ample > file_system_bytes {
             self.free_stowed_room(ample);
         }
-        for (reach, free) in [
-            (Reach::Cached, ample),
-            (Reach::Needed, ample / 4),
-            (Reach::Pinned, ample / 4),
-            (Reach::Announced, ample / 16),
+        for (level, free) in [
+            (EvictionLevel::Cached, ample),
+            (EvictionLevel::Needed, ample / 4),
+            (EvictionLevel::Pinned, ample / 4),
+            (EvictionLevel::Announced, ample / 16),
         ] {
             let short = |this: &Self| this.taken_bytes() + free > file_system_bytes;
-            if reach == Reach::Needed {
+            if level == EvictionLevel::Needed {
                 self.drop_partials_while(|_, _| true, |it| short(it) && it.has_ample_partials());
                 self.reclaim_while(Class::Undrained, short);
             }
             if short(self) {
-                self.evict_while(reach, short);
+                self.evict_while(level, short);
             }
         }
     }
@@ -121,12 +121,12 @@ impl StorageMut<'_> {
         }
         // What this node has a use for comes back, so it must not go unless that makes the room.
         if short(self, bytes)
-            && tenant.reach() > Reach::Cached
+            && tenant.level() > EvictionLevel::Cached
             && bytes <= self.freeable_bytes(tenant)
         {
-            for reach in [Reach::Needed, Reach::Pinned] {
-                if short(self, bytes) && reach <= tenant.reach() {
-                    let gone = self.evict_while(reach, |this| short(this, bytes));
+            for level in [EvictionLevel::Needed, EvictionLevel::Pinned] {
+                if short(self, bytes) && level <= tenant.level() {
+                    let gone = self.evict_while(level, |this| short(this, bytes));
                     for manifest in gone.into_iter().filter(|_| tenant == Tenant::Asked) {
                         self.cx.signal(Signal::Displaced(manifest));
                     }
@@ -153,24 +153,24 @@ impl StorageMut<'_> {
         needed: impl Fn(&Self) -> bool + Copy,
     ) {
         if self.storage.reclaimable_bytes() == 0 {
-            self.evict_while(Reach::Cached, welcome);
+            self.evict_while(EvictionLevel::Cached, welcome);
             return;
         }
         self.free_stowed_room(0);
         if self.has_ample_cache() {
-            self.evict_while(Reach::Cached, |this| welcome(this) && this.has_ample_cache());
+            self.evict_while(EvictionLevel::Cached, |this| welcome(this) && this.has_ample_cache());
         }
         self.cut_reservations(bytes, needed);
         self.reclaim_while(Class::Done(u32::MAX), needed);
         if needed(self) {
-            self.evict_while(Reach::Cached, welcome);
+            self.evict_while(EvictionLevel::Cached, welcome);
             self.reclaim_while(Class::Undrained, needed);
         }
     }
 
     /// What would be free if the copies that the tenant may displace right now were deleted.
     pub(super) fn freeable_bytes(&self, tenant: Tenant) -> u64 {
-        let within = self.spares(tenant.reach()).filter(|it| self.is_within(tenant.reach(), it));
+        let within = self.spares(tenant.level()).filter(|it| self.is_within(tenant.level(), it));
         let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
         let freed = freed + self.storage.reclaimable_bytes();
         self.storage.capacity_for(self.cx, tenant).saturating_sub(self.taken_bytes() - freed)
@@ -182,10 +182,10 @@ impl StorageMut<'_> {
         if self.taken_bytes().saturating_add(bytes) <= self.storage.capacity(self.cx) {
             return false;
         }
-        let in_transit = self.spares(Reach::Cached).filter(|stored| {
+        let in_transit = self.spares(EvictionLevel::Cached).filter(|stored| {
             !self.names.requests().wanters(stored.manifest.id).is_empty()
                 && stored.waited(self.cx.now) < self.cx.fleet.silence
-                && self.is_within(Reach::Cached, stored)
+                && self.is_within(EvictionLevel::Cached, stored)
         });
         let in_transit: u64 = in_transit.map(|stored| stored.usage.bytes).sum();
         let go_later = if self.has_ample_cache() { self.storage.reclaimable_bytes() } else { 0 };
@@ -205,7 +205,8 @@ impl StorageMut<'_> {
             !self.is_held(&it.manifest, &Hold::OF_A_COPY)
                 && self.wanted_names(&it.manifest).count() == 0
         };
-        let idle: u64 = self.spares(Reach::Cached).filter(is_idle).map(|it| it.usage.bytes).sum();
+        let idle: u64 =
+            self.spares(EvictionLevel::Cached).filter(is_idle).map(|it| it.usage.bytes).sum();
         let in_use = self.storage.custody.spare_bytes.saturating_sub(idle);
         self.storage.room_for_fetches(self.cx).saturating_sub(in_use)
     }
@@ -223,16 +224,16 @@ impl StorageMut<'_> {
 
     /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
     fn clear_for_instrument(&mut self, short: impl Fn(&Self) -> bool + Copy) {
-        use Reach::{Announced, InUse, Needed, Pinned, Stranded, Told};
-        for reach in [Needed, Pinned, Announced, Told, InUse, Stranded] {
-            match reach {
+        use EvictionLevel::{Announced, InUse, Needed, Pinned, Stranded, Told};
+        for level in [Needed, Pinned, Announced, Told, InUse, Stranded] {
+            match level {
                 Needed => self.abandon_fetches_while(|it| it.is_cache, short),
                 Announced => self.reclaim_while(Class::Announced, short),
                 InUse => self.abandon_fetches_while(|_| true, short),
                 _ => {}
             }
             if short(self) {
-                self.evict_while(reach, short);
+                self.evict_while(level, short);
             }
         }
     }
@@ -251,13 +252,13 @@ impl StorageMut<'_> {
         if over(self) {
             self.evict_cache_while(0, over, over);
         }
-        for reach in [Reach::Needed, Reach::Pinned] {
-            if over(self) && (reach < Reach::Pinned || only_pins(self)) {
-                self.evict_while(reach, over);
+        for level in [EvictionLevel::Needed, EvictionLevel::Pinned] {
+            if over(self) && (level < EvictionLevel::Pinned || only_pins(self)) {
+                self.evict_while(level, over);
             }
         }
         if self.cx.spec().role == Role::Rover && self.storage.shelf.item_count > ROVER_ITEMS {
-            self.evict_while(Reach::Cached, |this| {
+            self.evict_while(EvictionLevel::Cached, |this| {
                 this.storage.shelf.item_count > ROVER_ITEMS / 10 * 8
             });
         }
@@ -289,13 +290,13 @@ impl StorageMut<'_> {
     /// Gives the packs that it deleted.
     fn evict_while(
         &mut self,
-        reach: Reach,
+        level: EvictionLevel,
         pressed: impl Fn(&Self) -> bool,
     ) -> Vec<SharedManifest> {
         let policy = self.cx.policy.borrow();
         let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
         let mut spare: Vec<_> =
-            self.spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
+            self.spares(level).map(|stored| (value(stored), stored.manifest.id)).collect();
         drop(policy);
         spare.sort_unstable();
         let mut gone = Vec::new();
@@ -303,7 +304,7 @@ impl StorageMut<'_> {
             if !pressed(self) {
                 break;
             } else if let Some(stored) = self.storage.shelf.get(pack)
-                && self.is_within(reach, stored)
+                && self.is_within(level, stored)
             {
                 let manifest = stored.manifest.clone();
                 self.evict(pack);
@@ -315,12 +316,12 @@ impl StorageMut<'_> {
         gone
     }
 
-    /// The copies that may be deleted, but for those whose readers this reach leaves alone.
-    fn spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
-        let grace = match reach {
-            Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
-            Reach::Announced => TIME_TO_TELL,
-            Reach::Told | Reach::InUse | Reach::Stranded => 0,
+    /// The copies that may be deleted, but for those whose readers this level leaves alone.
+    fn spares(&self, level: EvictionLevel) -> impl Iterator<Item = &Stored> {
+        let grace = match level {
+            EvictionLevel::Cached | EvictionLevel::Needed | EvictionLevel::Pinned => TIME_TO_READ,
+            EvictionLevel::Announced => TIME_TO_TELL,
+            EvictionLevel::Told | EvictionLevel::InUse | EvictionLevel::Stranded => 0,
         };
         let is_in_use = |pack| {
             self.storage.disk.untold.contains(&pack)
@@ -328,16 +329,16 @@ impl StorageMut<'_> {
                 || self.storage.loans.is_lent(pack)
         };
         self.storage.shelf.packs().filter(move |stored| {
-            (stored.spare || stored.stranded && reach == Reach::Stranded)
+            (stored.spare || stored.stranded && level == EvictionLevel::Stranded)
                 && stored.announced.is_none_or(|at| at + grace <= self.cx.now)
-                && (reach >= Reach::InUse || !is_in_use(stored.manifest.id))
+                && (level >= EvictionLevel::InUse || !is_in_use(stored.manifest.id))
         })
     }
 
-    fn is_within(&self, reach: Reach, stored: &Stored) -> bool {
-        match reach {
-            Reach::Cached => !self.is_held(&stored.manifest, &Hold::OF_A_COPY),
-            Reach::Needed => !self.holds(Hold::PinHere, &stored.manifest),
+    fn is_within(&self, level: EvictionLevel, stored: &Stored) -> bool {
+        match level {
+            EvictionLevel::Cached => !self.is_held(&stored.manifest, &Hold::OF_A_COPY),
+            EvictionLevel::Needed => !self.holds(Hold::PinHere, &stored.manifest),
             _ => true,
         }
     }

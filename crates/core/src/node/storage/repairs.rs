@@ -13,7 +13,7 @@ use self::losses::Losses;
 use super::stowing::TURN_GAP;
 use crate::fleet::Role;
 use crate::ids::PackId;
-use crate::io::Limits;
+use crate::io::SizeLimits;
 use crate::node::access::StorageMut;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
@@ -64,11 +64,11 @@ impl Repairs {
     }
 
     /// Whether packs are waiting for others to leave memory.
-    pub fn is_crowded(&self, limits: &Limits) -> bool {
+    pub fn is_crowded(&self, limits: &SizeLimits) -> bool {
         !self.waiting.is_empty() && self.room(limits) == 0
     }
 
-    fn room(&self, limits: &Limits) -> usize {
+    fn room(&self, limits: &SizeLimits) -> usize {
         if self.awake.len() >= MOST_AWAKE {
             return 0;
         }
@@ -126,7 +126,7 @@ impl StorageMut<'_> {
     fn make_way(&mut self) {
         crate::cover!("repairs wait for memory");
         let moving: FxHashSet<_> =
-            self.transport.receivers().flat_map(|(_, peer)| peer.courier.workload()).collect();
+            self.transport.receivers().flat_map(|(_, peer)| peer.send_queue.workload()).collect();
         let among_rovers =
             self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
         let may_linger = among_rovers && !self.is_endangered_pack_waiting();
@@ -140,7 +140,7 @@ impl StorageMut<'_> {
             let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
             if moving.contains(&pack)
-                || self.storage.shelf.stirred.contains(pack)
+                || self.storage.shelf.to_recheck.contains(pack)
                 || !at_rest && !passed_over
             {
                 self.storage.repairs.awake.insert(pack, entry);

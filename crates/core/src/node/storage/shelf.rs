@@ -27,7 +27,7 @@ pub struct Shelf {
     names: FxHashMap<NameKey, SmallVec<[Place; 2]>>,
     pub stowed: Stowed,
     /// Packs that were woken, and are due for a review.
-    pub stirred: PackSet,
+    pub to_recheck: PackSet,
     /// At full scale.
     pub used_bytes: u64,
     /// Of the packs in memory.
@@ -119,7 +119,7 @@ impl Shelf {
     pub fn new(vault: Arc<dyn Vault>, data_scale: u64) -> Self {
         let stowed = Stowed::new(vault, data_scale);
         let used_bytes = stowed.bytes();
-        let (slots, vacant, packs, slot_of, names, stirred) = Default::default();
+        let (slots, vacant, packs, slot_of, names, to_recheck) = Default::default();
         Self {
             slots,
             vacant,
@@ -127,7 +127,7 @@ impl Shelf {
             slot_of,
             names,
             stowed,
-            stirred,
+            to_recheck,
             used_bytes,
             item_count: 0,
             name_changes: VecDeque::new(),
@@ -292,7 +292,7 @@ impl Shelf {
 
     pub fn remove(&mut self, pack: PackId) -> Option<Stored> {
         self.wake(pack);
-        self.stirred.remove(pack);
+        self.to_recheck.remove(pack);
         let (stored, mut gone) = self.take(pack)?;
         self.used_bytes -= stored.usage.bytes;
         gone.retain(|&index| !self.holds(NameKey::of(&stored.manifest.items[index].name)));
@@ -313,7 +313,7 @@ impl Shelf {
         let Some(stored) = self.stowed.load(pack) else { return };
         let manifest = stored.manifest.clone();
         self.stowed.inventory.remove(&manifest);
-        self.stirred.insert(pack);
+        self.to_recheck.insert(pack);
         self.put(stored);
         for (index, item) in manifest.items.iter().enumerate() {
             self.file(pack, index, NameKey::of(&item.name));

@@ -20,7 +20,7 @@ impl StorageMut<'_> {
     /// The peers that have been asked to fetch the pack, and have yet to say how that ended.
     pub(super) fn fetchers_of(&self, pack: PackId) -> impl Iterator<Item = NodeId> {
         let peers = self.transport.peers().iter();
-        peers.filter(move |(_, peer)| peer.courier.window.since(pack).is_some()).map(|it| *it.0)
+        peers.filter(move |(_, peer)| peer.send_queue.window.since(pack).is_some()).map(|it| *it.0)
     }
 
     /// Call for each put that rests on the standby of `pack`.

@@ -132,7 +132,7 @@ impl StorageMut<'_> {
         };
         let has_one_maker = |item: &Item| self.plans.producers(&item.name).nth(1).is_none();
         announced.is_none_or(|at| at + STOWED_AFTER < self.cx.now)
-            && !self.storage.shelf.stirred.contains(manifest.id)
+            && !self.storage.shelf.to_recheck.contains(manifest.id)
             && !self.cx.habits.flood
             && !self.storage.custody.popular.contains(&manifest.id)
             && !self.work.slots().reads(manifest.id)
@@ -185,7 +185,7 @@ impl StorageMut<'_> {
     }
 
     /// Lines these stowed packs up for whatever their tokens call for.
-    pub(super) fn stir_among(&mut self, start: StartId, seqs: Range<u32>) {
+    pub(super) fn recheck_among(&mut self, start: StartId, seqs: Range<u32>) {
         let stowed =
             self.storage.shelf.stowed.inventory.packs.from(PackId { start, seq: seqs.start });
         let stowed = stowed.take_while(|pack| pack.start == start && pack.seq < seqs.end);
@@ -193,8 +193,8 @@ impl StorageMut<'_> {
     }
 
     /// The same, of all stowed packs.
-    pub fn stir_all(&mut self) {
-        let packs = self.stowed_packs_to_stir();
+    pub fn recheck_all(&mut self) {
+        let packs = self.stowed_packs_to_recheck();
         self.sort_stowed(packs.iter());
     }
 
@@ -237,7 +237,7 @@ impl StorageMut<'_> {
             // One that took nothing of the last lot, as when it is full, waits for the next search.
             let takes = self.transport.is_sending_to(id)
                 || !self.storage.stowing.next_for.contains_key(&id);
-            self.is_outlet(id) && peer.load.is_some() && peer.courier.is_running_out() && takes
+            self.is_outlet(id) && peer.load.is_some() && peer.send_queue.is_running_out() && takes
         });
         for peer in hungry.map(|(&id, _)| id).collect::<Vec<_>>() {
             let Some(first) =
@@ -272,22 +272,22 @@ impl StorageMut<'_> {
             self.stow_idle_packs();
         }
         let has_work = |this: &Self| {
-            !this.storage.stowing.idle.is_empty() || !this.storage.shelf.stirred.is_empty()
+            !this.storage.stowing.idle.is_empty() || !this.storage.shelf.to_recheck.is_empty()
         };
         if !has_work(self) || !self.cx.is_due(self.storage.stowing.next_turn) {
             return;
         }
         let mut items = 0;
         while items < self.cx.limits.turn_items {
-            let stirred = self.storage.shelf.stirred.iter().next();
-            let Some(pack) = stirred.or_else(|| self.storage.stowing.idle.pop()) else { break };
-            if stirred.is_some() {
+            let to_recheck = self.storage.shelf.to_recheck.iter().next();
+            let Some(pack) = to_recheck.or_else(|| self.storage.stowing.idle.pop()) else { break };
+            if to_recheck.is_some() {
                 self.review_pack(pack, false);
-                self.storage.shelf.stirred.remove(pack);
+                self.storage.shelf.to_recheck.remove(pack);
             }
             let Some(stored) = self.storage.shelf.get(pack) else { continue };
             items += stored.manifest.items.len();
-            if stirred.is_none() && self.may_stow(stored) {
+            if to_recheck.is_none() && self.may_stow(stored) {
                 self.cx.write(Write::Stow(pack));
             }
         }

@@ -42,7 +42,7 @@ impl StorageMut<'_> {
         for (pack, fact) in owed {
             self.cx.ledger.add_to_pack(pack, fact);
         }
-        self.stir_among(series.start, seqs.clone());
+        self.recheck_among(series.start, seqs.clone());
         let stored: SmallVec<[_; 8]> = self.storage.shelf.packs_of(series.start, seqs).collect();
         for pack in stored {
             self.review_pack(pack, false);
@@ -50,7 +50,7 @@ impl StorageMut<'_> {
     }
 
     pub fn review_every_pack(&mut self) {
-        self.stir_all();
+        self.recheck_all();
         let packs: Vec<_> = self.storage.shelf.packs().map(|stored| stored.manifest.id).collect();
         for pack in packs {
             self.review_pack(pack, false);

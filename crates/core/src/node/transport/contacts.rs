@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use self::watch::Watch;
-use super::courier::LinkLore;
+use super::send_queue::LinkStats;
 use crate::ids::NodeId;
 use crate::io::Write;
-use crate::ledger::cards::{Latest, Profile};
+use crate::ledger::values::{Latest, Profile};
 use crate::node::access::TransportMut;
 use crate::record::{Gaps, Record};
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
@@ -38,7 +38,7 @@ pub struct Contacts {
     pub complete_from: Millis,
     /// It has steady links to most of the fleet, as on an ordinary network.
     pub well_connected: bool,
-    pub links: LinkLore,
+    pub links: LinkStats,
     watch: Watch,
     earlier: Option<Earlier>,
     /// As they stood at the end of the last start.

@@ -6,9 +6,9 @@ use crate::absence::Timetable;
 use crate::fleet::{Contact, Forecast};
 use crate::io::{Refusal, Write};
 use crate::ledger::ShardKey;
-use crate::ledger::cards::{Part, dated_revision};
 use crate::ledger::decrees::Edition;
 use crate::ledger::runs::digest_of;
+use crate::ledger::values::{Part, hybrid_timestamp};
 use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::packed;
@@ -38,7 +38,7 @@ impl TransportMut<'_> {
         });
         let bytes = packed::pack(forecast);
         let edition = Edition {
-            revision: dated_revision(known.max(), self.cx.mission_time()),
+            revision: hybrid_timestamp(known.max(), self.cx.mission_time()),
             digest: digest_of(&bytes).to_le_bytes(),
             parts: Part::count(&bytes),
         };

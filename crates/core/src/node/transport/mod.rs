@@ -1,19 +1,19 @@
 //! Transport: the sessions with the nodes in reach, letters to others, and the packs that go to both.
 
 mod contacts;
-mod courier;
 mod forecasts;
 mod invariants;
 mod mail;
 mod peers;
+mod send_queue;
 
 use std::collections::BTreeMap;
 
 use self::contacts::Contacts;
-use self::courier::Shipping;
 use self::mail::Correspondent;
 use self::peers::Peer;
 pub use self::peers::kind_digest;
+use self::send_queue::Shipping;
 use crate::ids::NodeId;
 
 #[derive(Default)]

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::courier::Courier;
+use super::send_queue::SendQueue;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId, TaskId};
 use crate::io::Effect;
-use crate::ledger::cards::{Latest, Profile, next_revision};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::runs::{Shared, digest_of};
+use crate::ledger::values::{Latest, Profile, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::TransportMut;
 use crate::node::signals::Signal;
@@ -30,7 +30,7 @@ pub struct Peer {
     /// Its long runs, as of that load.
     pub running: Vec<TaskId>,
     pub level: bool,
-    pub courier: Courier,
+    pub send_queue: SendQueue,
 
     /// The work that it has handed to this node in this session.
     pub taken: Millis,
@@ -52,7 +52,7 @@ impl TransportMut<'_> {
         let rate = self.transport.contacts.links.likely_bytes_per_s(peer, self.cx.mission_time());
         self.transport.peers.insert(
             peer,
-            Peer { since: self.cx.now, courier: Courier::expecting(rate), ..Peer::default() },
+            Peer { since: self.cx.now, send_queue: SendQueue::expecting(rate), ..Peer::default() },
         );
         let kinds = self.kind_digests();
         let hello = Message::Hello {
@@ -100,7 +100,7 @@ impl TransportMut<'_> {
     /// Elsewhere that would only make it choose its first packs on less knowledge.
     pub fn link_is_far(&mut self, far: NodeId) {
         if let Some(peer) = self.transport.peers.get_mut(&far) {
-            peer.courier.window.set_far();
+            peer.send_queue.window.set_far();
             self.cx.sync.note_far(far);
             self.send_load(far);
         }
@@ -111,7 +111,7 @@ impl TransportMut<'_> {
             self.transport.contacts.part(peer, gone.since..self.cx.now);
             self.transport.contacts.meetings.entry(peer).or_default().last_session =
                 Some(self.cx.now);
-            let rate = gone.courier.window.measured_bytes_per_s();
+            let rate = gone.send_queue.window.measured_bytes_per_s();
             self.transport.contacts.links.learn(
                 peer,
                 self.cx.mission_time(),
@@ -120,13 +120,13 @@ impl TransportMut<'_> {
             );
             self.cx.sync.close(peer);
 
-            for pack in gone.courier.window.packs() {
+            for pack in gone.send_queue.window.packs() {
                 self.note_cut(peer, pack);
             }
             if self.transport.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
                 for peer in self.transport.peers.values_mut() {
-                    peer.courier.forget(self.cx.now);
+                    peer.send_queue.forget(self.cx.now);
                 }
             }
             self.review_connection();
@@ -169,7 +169,7 @@ impl TransportMut<'_> {
         let level = self.cx.sync.receive(&mut self.cx.ledger, from, message, &mut sender(effects));
         let is_newly_level = level && !std::mem::replace(&mut peer.level, true);
         if is_newly_level {
-            peer.courier.sweep_again();
+            peer.send_queue.scan_again();
         }
         is_newly_level
     }
@@ -178,7 +178,7 @@ impl TransportMut<'_> {
         let Some(peer) = self.transport.peers.get_mut(&from) else { return };
         self.transport.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
-        peer.courier.hear_load(peer.load.insert(load.bounded()), self.cx.now);
+        peer.send_queue.hear_load(peer.load.insert(load.bounded()), self.cx.now);
         peer.running.clear();
     }
 

@@ -206,7 +206,7 @@ impl WorkMut<'_> {
     }
 
     fn peer_has(&self, to: NodeId, pack: PackId) -> bool {
-        self.transport.peers().get(&to).is_some_and(|peer| peer.courier.known_to_have(pack))
+        self.transport.peers().get(&to).is_some_and(|peer| peer.send_queue.known_to_have(pack))
             || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
     }
 

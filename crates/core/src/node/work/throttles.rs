@@ -2,9 +2,9 @@
 
 use crate::ids::NodeId;
 use crate::io::Refusal;
-use crate::ledger::cards::dated_revision;
 use crate::ledger::runs::Shared;
 use crate::ledger::throttles::{Throttle, Throttles};
+use crate::ledger::values::hybrid_timestamp;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::WorkMut;
 use crate::time::Millis;
@@ -46,7 +46,7 @@ impl WorkMut<'_> {
         }
 
         let last = known.and_then(|known| known.0.last());
-        let revision = dated_revision(last.map(|it| it.revision), now);
+        let revision = hybrid_timestamp(last.map(|it| it.revision), now);
         let from = now.saturating_add(after);
         let throttle = Throttle { revision, from, until: from.saturating_add(lasting), slots };
         let shard = Shard::Throttles(Shared::new(Throttles([throttle].into())));

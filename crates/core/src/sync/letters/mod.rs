@@ -1,14 +1,14 @@
 //! Keeping a ledger level with another by letters.
 //!
-//! The writer cuts *editions*: all that changed since an earlier edition, as the messages that a
-//! session would push, with its sweeps behind them. The reader merges an edition only if it has the
+//! The writer cuts *deltas*: all that changed since an earlier delta, as the messages that a
+//! session would push, with its sweeps behind them. The reader merges a delta only if it has the
 //! earlier one, and in order. So facts reach it in no order that a session could not bring.
 //!
-//! An edition is made of *chapters*, which are merged one at a time, and those of numbered
-//! [leaves](Leaf), which fit in any letter. An edition goes by the number of its last leaf.
+//! A delta is made of *chapters*, which are merged one at a time, and those of numbered
+//! [leaves](Leaf), which fit in any letter. A delta goes by the number of its last leaf.
 
-mod legacy;
 mod reading;
+mod resume_point;
 #[cfg(test)]
 mod tests;
 mod writing;
@@ -17,9 +17,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::legacy::Legacy;
 pub use self::reading::{Bookmark, Reading, Report};
-pub use self::writing::Editions;
+pub use self::resume_point::ResumePoint;
+pub use self::writing::Deltas;
 use super::known::{Had, Known};
 use super::scope::Scope;
 use super::{Parcel, Sync, SyncMessage};
@@ -28,22 +28,23 @@ use crate::ledger::Ledger;
 use crate::packed::Bytes;
 use crate::planted::Bug;
 
-/// One of the parts into which the writer's state is [cut](Editions).
+/// One of the parts into which the writer's state is [cut](Deltas).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leaf {
     pub number: u64,
     /// The numbers of its chapter's leaves.
     pub first: u64,
     pub last: u64,
-    /// If the chapter begins an edition, the edition that it follows. With 0 it has everything.
+    /// If the chapter begins a delta, the delta that it follows. With 0 it has everything.
     pub base: Option<u64>,
-    /// Everything, that is, but what came up to this edition of an earlier start of the writer.
+    /// Everything, that is, but what came up to this delta of an earlier start of the writer.
     pub inherits: Option<(StartId, u64)>,
+    /// Whether its chapter is the last of a delta.
     pub ends_edition: bool,
     pub bytes: Bytes,
 }
 
-/// What the reader of some edition has of this node's ledger. By default, nothing.
+/// What the reader of some delta has of this node's ledger. By default, nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Mark(Had);
 
@@ -76,11 +77,11 @@ impl Sync {
         ledger: &Ledger,
         Mark(had): &Mark,
         scope: &Option<Box<Scope>>,
-        legacy: Option<&Legacy>,
+        resume_point: Option<&ResumePoint>,
     ) -> (Vec<SyncMessage>, Mark) {
         let mut keys = Vec::from_iter(had.changed(ledger, scope).into_iter().map(|(key, _)| key));
         let has_old = had.version == 0 || had.scope.as_deref() != scope.as_deref();
-        if let Some(unchanged) = legacy.filter(|_| has_old).map(|it| it.unchanged(ledger)) {
+        if let Some(unchanged) = resume_point.filter(|_| has_old).map(|it| it.unchanged(ledger)) {
             keys.retain(|key| unchanged.binary_search(key).is_err());
         }
         let mut shards = Known::new(had.clone()).news(ledger, &keys);
@@ -90,7 +91,7 @@ impl Sync {
         (facts, Mark(Had { version: ledger.version(), scope: scope.clone().map(Arc::from) }))
     }
 
-    /// Takes in a message of an edition whose turn has come, and gives what to write back.
+    /// Takes in a message of a delta whose turn has come, and gives what to write back.
     pub fn read_mailed(
         &mut self,
         ledger: &mut Ledger,

@@ -1,4 +1,4 @@
-//! How far this node has read the editions of one correspondent, and the leaves that came early.
+//! How far this node has read the deltas of one correspondent, and the leaves that came early.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -24,11 +24,11 @@ const LEAF_OVERHEAD: usize = 128;
 const MOST_GAPS: usize = 1024;
 const MOST_REPORTED_RANGES: usize = 256;
 
-/// How far one start's editions have been merged. It is written in the same step as their facts, so
+/// How far one start's deltas have been merged. It is written in the same step as their facts, so
 /// a restart keeps it and an old disk takes it back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
-    /// The last whole edition.
+    /// The last whole delta.
     level: u64,
     /// The last leaf.
     leaf: u64,
@@ -77,7 +77,7 @@ impl Reading {
         self.starts.iter().map(|(&id, start)| (id, start.bookmark)).collect()
     }
 
-    /// The last edition of that start that has been merged whole.
+    /// The last delta of that start that has been merged whole.
     pub fn level(&self, writer: StartId) -> u64 {
         self.starts.get(&writer).map_or(0, |start| start.bookmark.level)
     }
@@ -132,7 +132,7 @@ impl Reading {
         self.starts.values().map(|start| start.early_bytes).sum()
     }
 
-    /// Drops other starts' early leaves, then those that a readable edition replaces, then the last.
+    /// Drops other starts' early leaves, then those that a readable delta replaces, then the last.
     fn shed(&mut self, writer: StartId) {
         if self.early_bytes() <= MOST_EARLY_BYTES {
             return;

@@ -20,7 +20,7 @@ fn fact(number: u64, bytes: u64) -> Message {
 #[derive(Default)]
 struct Pair {
     facts: Vec<Message>,
-    editions: Editions,
+    deltas: Deltas,
     reading: Reading,
     /// How many facts the reader has, and that with its bookmarks at earlier times.
     merged: u64,
@@ -36,18 +36,18 @@ impl Pair {
     }
 
     fn cut(&mut self) {
-        let (messages, mark) = self.since(self.editions.latest());
-        self.editions.add(&messages, mark);
+        let (messages, mark) = self.since(self.deltas.latest());
+        self.deltas.add(&messages, mark);
     }
 
     fn compact(&mut self) {
-        let (messages, mark) = self.since(self.editions.confirmed());
-        self.editions.compact(&messages, mark);
+        let (messages, mark) = self.since(self.deltas.confirmed());
+        self.deltas.compact(&messages, mark);
     }
 
     fn post(&mut self) -> usize {
         let serial = self.letters.len() as u64 + 1;
-        self.letters.push(std::iter::from_fn(|| self.editions.next(serial)).take(6).collect());
+        self.letters.push(std::iter::from_fn(|| self.deltas.next(serial)).take(6).collect());
         self.letters.len() - 1
     }
 
@@ -80,10 +80,10 @@ fn facts_come_in_order_and_in_the_end_whatever_befalls_letters_reports_and_the_r
                 0 => pair.facts.push(fact(pair.facts.len() as u64, size)),
                 1..3 => pair.cut(),
                 3 => pair.compact(),
-                4 => pair.editions.repeat(20_000),
+                4 => pair.deltas.repeat(20_000),
                 5..10 => _ = pair.post(),
                 10..17 => pair.read(any(pair.letters.len())),
-                17..19 => pair.editions.hear(&pair.reports[any(pair.reports.len())]),
+                17..19 => pair.deltas.hear(&pair.reports[any(pair.reports.len())]),
                 _ => {
                     let (merged, bookmarks) = pair.disks[any(pair.disks.len())].clone();
                     (pair.merged, pair.reading) = (merged, Reading::resume(bookmarks));
@@ -91,12 +91,12 @@ fn facts_come_in_order_and_in_the_end_whatever_befalls_letters_reports_and_the_r
             }
         }
         for _ in 0..100 {
-            if !pair.editions.has_unsent() {
+            if !pair.deltas.has_unsent() {
                 pair.cut();
             }
             let letter = pair.post();
             pair.read(letter);
-            pair.editions.hear(pair.reports.last().unwrap());
+            pair.deltas.hear(pair.reports.last().unwrap());
         }
         assert_eq!(pair.merged, pair.facts.len() as u64, "seed {seed}");
     }
@@ -104,18 +104,18 @@ fn facts_come_in_order_and_in_the_end_whatever_befalls_letters_reports_and_the_r
 
 #[test]
 fn a_reader_that_never_answers_leaves_a_backlog_of_the_size_of_the_state() {
-    let (mut editions, state) = (Editions::default(), [fact(0, 10_000)]);
+    let (mut deltas, state) = (Deltas::default(), [fact(0, 10_000)]);
     for _ in 0..1000 {
-        editions.add(&state, Mark::default());
-        if editions.is_bloated() {
-            editions.compact(&state, Mark::default());
+        deltas.add(&state, Mark::default());
+        if deltas.is_bloated() {
+            deltas.compact(&state, Mark::default());
         }
-        assert!(editions.backlog_bytes() < 50_000);
+        assert!(deltas.backlog_bytes() < 50_000);
     }
 }
 
 #[test]
-fn leaves_behind_a_gap_take_bounded_memory_and_keep_no_later_edition_out() {
+fn leaves_behind_a_gap_take_bounded_memory_and_keep_no_later_delta_out() {
     let mut reading = Reading::default();
     let leaf = |number, base, bytes| {
         let (base, bytes) = (Some(base), Bytes(bytes));

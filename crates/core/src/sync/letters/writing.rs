@@ -1,8 +1,8 @@
-//! The editions that one reader has not confirmed, and which of their leaves to send next.
+//! The deltas that one reader has not confirmed, and which of their leaves to send next.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Leaf, Legacy, Mark, Report};
+use super::{Leaf, Mark, Report, ResumePoint};
 use crate::ids::StartId;
 use crate::packed::Bytes;
 use crate::sync::SyncMessage;
@@ -17,7 +17,7 @@ const MOST_MARKS: usize = 256;
 const SMALL_BACKLOG: usize = 4 * LEAF_BYTES;
 
 #[derive(Debug, Default)]
-pub struct Editions {
+pub struct Deltas {
     /// By number, each with the last letter that carried it.
     backlog: BTreeMap<u64, (Leaf, u64)>,
     backlog_bytes: usize,
@@ -27,16 +27,16 @@ pub struct Editions {
     /// The last leaf that was repeated unasked.
     repeated: u64,
     numbered: u64,
-    /// The edition that the reader last said it has.
+    /// The delta that the reader last said it has.
     level: u64,
-    /// Of that edition and the later ones.
+    /// Of that delta and the later ones.
     marks: BTreeMap<u64, Mark>,
     /// What the reader is taken to have from an earlier start.
-    pub legacy: Option<Legacy>,
+    pub resume_point: Option<ResumePoint>,
 }
 
-impl Editions {
-    /// The edition that the next one follows.
+impl Deltas {
+    /// The delta that the next one follows.
     pub fn latest(&self) -> (u64, Mark) {
         self.at_or_before(u64::MAX)
     }
@@ -45,22 +45,22 @@ impl Editions {
         self.at_or_before(self.level)
     }
 
-    fn at_or_before(&self, edition: u64) -> (u64, Mark) {
-        let found = self.marks.range(..=edition).next_back();
+    fn at_or_before(&self, delta: u64) -> (u64, Mark) {
+        let found = self.marks.range(..=delta).next_back();
         found.map(|(&number, mark)| (number, mark.clone())).unwrap_or_default()
     }
 
-    /// Adds an edition that follows the [latest](Self::latest).
+    /// Adds a delta that follows the [latest](Self::latest).
     pub fn add(&mut self, messages: &[Message], mark: Mark) {
         self.append(self.latest().0, chapters(messages), mark);
     }
 
-    /// Whether one edition might say what the backlog does in half the bytes.
+    /// Whether one delta might say what the backlog does in half the bytes.
     pub fn is_bloated(&self) -> bool {
         self.backlog_bytes > 2 * self.compact_bytes + SMALL_BACKLOG
     }
 
-    /// Puts an edition that follows the [confirmed](Self::confirmed) one in place of the backlog, if
+    /// Puts a delta that follows the [confirmed](Self::confirmed) one in place of the backlog, if
     /// that halves it. Otherwise it is not worth losing the leaves that are on their way.
     pub fn compact(&mut self, messages: &[Message], mark: Mark) {
         let chapters = chapters(messages);
@@ -75,7 +75,8 @@ impl Editions {
         let was_empty = self.backlog.is_empty();
         for (place, chapter) in chapters.iter().enumerate() {
             let (base, ends_edition) = ((place == 0).then_some(base), place + 1 == chapters.len());
-            let inherits = self.legacy.as_ref().filter(|_| base == Some(0)).map(|it| it.edition);
+            let inherits =
+                self.resume_point.as_ref().filter(|_| base == Some(0)).map(|it| it.delta);
             let first = self.numbered + 1;
             self.numbered += chapter.len().div_ceil(LEAF_BYTES) as u64;
             self.backlog_bytes += chapter.len();
@@ -103,15 +104,15 @@ impl Editions {
         self.compact_bytes = self.compact_bytes.min(self.backlog_bytes);
     }
 
-    /// Takes the reader to have nothing, so that the next edition has everything.
+    /// Takes the reader to have nothing, so that the next delta has everything.
     pub fn start_over(&mut self) {
         *self = Self { numbered: self.numbered, ..Self::default() };
     }
 
-    /// Starts over if these reports show that the reader cannot read what builds on the legacy.
-    pub fn check_legacy(&mut self, reports: &[(StartId, Report)]) {
-        let Some((start, edition)) = self.legacy.as_ref().map(|it| it.edition) else { return };
-        if self.level == 0 && !reports.iter().any(|(of, it)| *of == start && it.level >= edition) {
+    /// Starts over if these reports show that the reader cannot read what builds on the resume point.
+    pub fn check_resume_point(&mut self, reports: &[(StartId, Report)]) {
+        let Some((start, delta)) = self.resume_point.as_ref().map(|it| it.delta) else { return };
+        if self.level == 0 && !reports.iter().any(|(of, it)| *of == start && it.level >= delta) {
             self.start_over();
         }
     }

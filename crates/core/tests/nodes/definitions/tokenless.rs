@@ -1,7 +1,7 @@
 //! A plan whose definition has come without its tokens.
 
 use corvid_core::ids::{PlanId, TaskId};
-use corvid_core::io::Limits;
+use corvid_core::io::SizeLimits;
 use corvid_core::ledger::clocks::CLAIM_MARGIN;
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
@@ -29,7 +29,7 @@ fn has_tokens(bench: &Bench, node: usize, plan: PlanId) -> bool {
 
 /// Node 0 gets the definition, and the minter's only contact ends. Gives the end of its last lease.
 fn cut_before_the_tokens(bench: &mut Bench, def: &PlanDef) -> (PlanId, Millis) {
-    bench.limits = Limits { parcel_bytes: 1, ..Limits::REAL };
+    bench.limits = SizeLimits { parcel_bytes: 1, ..SizeLimits::REAL };
     (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
     let plan = bench.submit(MINTER, def);
     bench.link(MINTER, 0);

@@ -1,10 +1,10 @@
-//! A process's commits. What waits for them, and when they begin, is up to the daemon's own gate.
+//! A process's commits. What waits for them, and when they begin, is up to the daemon's own barrier.
 
 use std::collections::VecDeque;
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::{NodeId, PackId};
-use corvid_core::io::gate::{Gate, StepNumber};
+use corvid_core::io::barrier::{Barrier, StepNumber};
 use corvid_core::io::{Effect, Notice, Step, Write};
 use corvid_core::pack::Extent;
 use corvid_core::record::{Record, RecordKey};
@@ -21,7 +21,7 @@ const ESCAPE_CHANCE: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Writer {
-    gate: Gate<Held>,
+    barrier: Barrier<Held>,
     /// The writes of each step that is not durable.
     unsynced: VecDeque<Vec<Write>>,
     is_syncing: bool,
@@ -57,8 +57,8 @@ impl Writer {
 
     pub fn into_unanswered(mut self) -> Vec<Receipt> {
         let receipt = |held| if let Held::Receipt(receipt) = held { Some(receipt) } else { None };
-        let last = self.gate.written();
-        self.gate.release(last).filter_map(receipt).collect()
+        let last = self.barrier.written();
+        self.barrier.release(last).filter_map(receipt).collect()
     }
 }
 
@@ -66,12 +66,12 @@ impl World {
     pub(super) fn pass_step(&mut self, id: NodeId, Step { writes, effects, .. }: Step) {
         let now = self.now();
         let process = self.process(id);
-        process.writer.gate.step(&writes, now);
+        process.writer.barrier.step(&writes, now);
         if !writes.is_empty() {
             process.writer.unsynced.push_back(writes);
         }
         for receipt in std::mem::take(&mut process.receipts) {
-            let free = self.process(id).writer.gate.pass_answer(Held::Receipt(receipt));
+            let free = self.process(id).writer.barrier.pass_answer(Held::Receipt(receipt));
             if let Some(held) = free {
                 self.let_out(id, held);
             }
@@ -84,7 +84,7 @@ impl World {
                 }
                 _ => None,
             };
-            let free = process.writer.gate.pass(effect, |effect| Held::Effect(effect, session));
+            let free = process.writer.barrier.pass(effect, |effect| Held::Effect(effect, session));
             if let Some(held) = free {
                 self.let_out(id, held);
             }
@@ -101,10 +101,10 @@ impl World {
     fn sync_in_time(&mut self, id: NodeId) {
         let now = self.now();
         let writer = &mut self.process(id).writer;
-        let Some(at) = writer.gate.commit_at().filter(|_| !writer.is_syncing) else { return };
+        let Some(at) = writer.barrier.commit_at().filter(|_| !writer.is_syncing) else { return };
         if at <= now {
             writer.is_syncing = true;
-            let (step, latency) = (writer.gate.begin_commit(), self.sync_time(id));
+            let (step, latency) = (writer.barrier.begin_commit(), self.sync_time(id));
             self.later(id, latency, Stimulus::Synced(step));
         } else if !std::mem::replace(&mut writer.has_timer, true) {
             self.later(id, micros(at - now), Stimulus::Lingered);
@@ -128,12 +128,12 @@ impl World {
     /// The simulated disk shows only what is durable, where a real store shows every write at once.
     /// The few acts that could tell the difference have a commit come first.
     pub(in crate::world) fn sync_now(&mut self, id: NodeId) {
-        let step = self.process(id).writer.gate.begin_commit();
+        let step = self.process(id).writer.barrier.begin_commit();
         self.release(id, step);
     }
 
     fn release(&mut self, id: NodeId, step: StepNumber) {
-        while self.process(id).writer.gate.durable() < step {
+        while self.process(id).writer.barrier.durable() < step {
             for (effect, session) in self.commit_one(id) {
                 self.carry_out(id, effect, session);
             }
@@ -175,10 +175,10 @@ impl World {
 
     /// Makes the oldest step durable, answers its clients, and gives its effects.
     fn commit_one(&mut self, id: NodeId) -> Vec<(Effect, Option<Session>)> {
-        let Writer { gate, unsynced, .. } = &mut self.process(id).writer;
+        let Writer { barrier, unsynced, .. } = &mut self.process(id).writer;
         let writes = unsynced.pop_front().expect("a step was waiting");
         let (mut effects, mut receipts) = (Vec::new(), Vec::new());
-        for held in gate.release(gate.durable() + 1) {
+        for held in barrier.release(barrier.durable() + 1) {
             match held {
                 Held::Effect(effect, session) => effects.push((effect, session)),
                 Held::Receipt(receipt) => receipts.push(receipt),

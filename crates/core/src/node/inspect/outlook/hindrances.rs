@@ -7,7 +7,7 @@ use super::Subject;
 use crate::fleet::Forecast;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::node::inspect::stage::standing_runs;
+use crate::node::inspect::stage::live_runs;
 use crate::node::inspect::{Inspector, Stage};
 use crate::node::plans::Known;
 use crate::plan::Block;
@@ -121,7 +121,7 @@ impl Inspector<'_> {
         looks: &mut u32,
     ) -> (BTreeSet<NodeId>, bool) {
         let plan = &subject.known.plan;
-        let maker = |cell: &TaskCell| Some(standing_runs(cell).next()?.id.start.node);
+        let maker = |cell: &TaskCell| Some(live_runs(cell).next()?.id.start.node);
         let (mut sources, mut seen, mut pending) = (BTreeSet::new(), BTreeSet::new(), vec![task]);
         let mut is_partial = false;
         while let Some(task) = pending.pop() {

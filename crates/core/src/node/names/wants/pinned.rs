@@ -2,10 +2,10 @@
 
 use super::{Asker, List};
 use crate::ids::{NameKey, NodeId};
-use crate::ledger::cards::{Latest, next_revision};
 use crate::ledger::pins::PageId;
 use crate::ledger::runs::Shared;
 use crate::ledger::unmet::Unmet;
+use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
 

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use super::{Asker, List, REQUEST_LIFE, Requests};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::Refusal;
-use crate::ledger::cards::{Wants, dated_revision, next_revision};
 use crate::ledger::runs::Shared;
+use crate::ledger::values::{Wants, hybrid_timestamp, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
 use crate::plan::MAX_PRIORITY;
@@ -74,7 +74,8 @@ impl NamesMut<'_> {
                 false => before.iter().copied().filter(|name| !names.contains(name)).collect(),
             };
             if value != before {
-                let revision = dated_revision(known.map(|it| it.revision), self.cx.mission_time());
+                let revision =
+                    hybrid_timestamp(known.map(|it| it.revision), self.cx.mission_time());
                 self.write_ranked(each, Wants { revision, value });
                 self.cx.push_soon();
             }

@@ -6,7 +6,7 @@ use crate::ids::{PackId, PlanId};
 use crate::io::Write;
 use crate::node::access::StorageMut;
 use crate::record::{Record, SavedTickets};
-use crate::sync::sweeps::{Headway, Sweeps, Ticket};
+use crate::sync::sweeps::{SavedSweeps, Sweeps, Ticket};
 use crate::vault::PackSet;
 
 /// The tickets that have yet to pass, also those of packs that this start has not judged yet.
@@ -43,8 +43,8 @@ impl Tickets {
 }
 
 impl StorageMut<'_> {
-    pub fn load_headway(&mut self, headway: &Headway) {
-        self.cx.sync.sweeps = Sweeps::resume(self.cx.start, headway.clone());
+    pub fn load_saved_sweeps(&mut self, saved_sweeps: &SavedSweeps) {
+        self.cx.sync.sweeps = Sweeps::resume(self.cx.start, saved_sweeps.clone());
         self.storage.tickets.stage = self.cx.sync.sweeps.stage();
     }
 
@@ -78,8 +78,8 @@ impl StorageMut<'_> {
             let saved = SavedTickets { packs, plans: plans.into_iter().collect() };
             self.cx.write(Write::Put(Record::Tickets(saved.into())));
         }
-        if let Some(headway) = self.cx.sync.sweeps.take_unsaved() {
-            self.cx.write(Write::Put(Record::Headway(headway.into())));
+        if let Some(saved_sweeps) = self.cx.sync.sweeps.take_unsaved() {
+            self.cx.write(Write::Put(Record::SavedSweeps(saved_sweeps.into())));
         }
     }
 }

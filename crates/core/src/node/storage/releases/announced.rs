@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use crate::ids::NodeId;
-use crate::ledger::cards::{Latest, dated_revision};
 use crate::ledger::runs::Shared;
+use crate::ledger::values::{Latest, hybrid_timestamp};
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
@@ -39,7 +39,7 @@ impl StorageMut<'_> {
     pub fn announce_hold(&mut self) {
         let keys = [ShardKey::HoldsAnnounced(self.cx.me), ShardKey::HoldsTold(self.cx.me)];
         let known = number_in(&self.cx.ledger, keys[0]);
-        let revision = dated_revision(known, self.cx.mission_time());
+        let revision = hybrid_timestamp(known, self.cx.mission_time());
         for key in keys {
             self.cx.ledger.add(key, Shard::LastHold(Shared::new(Latest { revision, value: () })));
         }

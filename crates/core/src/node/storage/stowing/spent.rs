@@ -103,7 +103,7 @@ impl StorageMut<'_> {
 
     /// The stowed packs that a node's absence or return can concern. A spent one gets no further copy
     /// while a keeper is merely overdue.
-    pub fn stowed_packs_to_stir(&mut self) -> PackSet {
+    pub fn stowed_packs_to_recheck(&mut self) -> PackSet {
         let is_gone =
             |&it: &NodeId| self.cx.fleet.role(it) > Role::Rover && self.cx.suspects.is_gone(it);
         let (gone, spent) =

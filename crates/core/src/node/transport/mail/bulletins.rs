@@ -77,11 +77,11 @@ impl TransportMut<'_> {
         let is_new_start = other_start.is_some() || correspondent.latest.is_none();
         correspondent.latest = Some((letter.writer, letter.written, report.heard));
         correspondent.airtime_at_bulletin = correspondent.count_airtime(now);
-        correspondent.editions.hear(&report);
-        correspondent.editions.check_legacy(&bulletin.reports);
+        correspondent.deltas.hear(&report);
+        correspondent.deltas.check_resume_point(&bulletin.reports);
 
         if is_new_start {
-            (correspondent.scope, correspondent.is_edition_due) = (None, true);
+            (correspondent.scope, correspondent.is_delta_due) = (None, true);
             correspondent.next_beacons = 0;
         }
 
@@ -102,7 +102,7 @@ impl TransportMut<'_> {
         self.review_room(from);
     }
 
-    /// Tells whether the correspondent's editions will have all of that scope from now on.
+    /// Tells whether the correspondent's deltas will have all of that scope from now on.
     pub fn hear_scope(&mut self, writer: StartId, scope: Option<Box<Scope>>) -> bool {
         self.cx.sync.correspond(writer.node, scope.as_deref());
         let correspondent = self.correspondent(writer.node);
@@ -110,7 +110,7 @@ impl TransportMut<'_> {
         let is_old =
             correspondent.scope.iter().zip(&scope).any(|(known, told)| known.exceeds(told));
         if is_latest && !is_old && correspondent.scope != scope {
-            (correspondent.scope, correspondent.is_edition_due) = (scope, true);
+            (correspondent.scope, correspondent.is_delta_due) = (scope, true);
         }
         is_latest
     }
@@ -126,8 +126,8 @@ impl TransportMut<'_> {
             _ => Outcome::NotNow,
         };
         if let Some(peer) = self.transport.passes.get_mut(&from) {
-            peer.courier.window.end(pack, false, self.cx.now);
-            peer.courier.note_outcome(from, pack, ended.bytes, &outcome, self.cx.now);
+            peer.send_queue.window.end(pack, false, self.cx.now);
+            peer.send_queue.note_outcome(from, pack, ended.bytes, &outcome, self.cx.now);
         }
         if *fate == Fate::Whole {
             self.hear_of_holders(pack, from, &[]);
@@ -135,11 +135,12 @@ impl TransportMut<'_> {
         self.reconsider(pack);
     }
 
-    /// Has the courier take up what there is room for now.
+    /// Has the send queue take up what there is room for now.
     pub(super) fn review_room(&mut self, of: NodeId) {
         self.reckon_room(of);
-        if let Some(Peer { load: Some(load), courier, .. }) = self.transport.passes.get_mut(&of) {
-            courier.hear_load(load, self.cx.now);
+        if let Some(Peer { load: Some(load), send_queue, .. }) = self.transport.passes.get_mut(&of)
+        {
+            send_queue.hear_load(load, self.cx.now);
         }
     }
 

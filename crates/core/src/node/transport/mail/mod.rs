@@ -1,13 +1,13 @@
 //! *Correspondents*: the nodes that this one writes letters to, or reads letters from.
 //!
-//! Letters carry [state](crate::sync::Editions), packs, and now and then a [bulletin](bulletins).
+//! Letters carry [state](crate::sync::Deltas), packs, and now and then a [bulletin](bulletins).
 //! They share no work, since that takes answers within seconds.
 
 mod bulletins;
-mod legacies;
 mod overtaking;
 mod posting;
 mod ration;
+mod resume_points;
 mod shipments;
 
 use std::collections::BTreeMap;
@@ -17,8 +17,8 @@ use self::ration::Ration;
 pub use self::shipments::Past;
 use self::shipments::Shipments;
 use super::Transport;
-use super::courier::Courier;
 use super::peers::Peer;
+use super::send_queue::SendQueue;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::io::mail::{Bytes, Letter};
@@ -26,7 +26,7 @@ use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::record::Record;
 use crate::sync::sweeps::SweepSet;
-use crate::sync::{Bookmark, Editions, Leaf, Reading, Scope};
+use crate::sync::{Bookmark, Deltas, Leaf, Reading, Scope};
 use crate::time::{Millis, SECOND};
 use crate::wire::{Fate, Message};
 
@@ -35,7 +35,7 @@ const DEPARTURE_SLACK: Millis = SECOND;
 
 #[derive(Debug, Default)]
 pub struct Correspondent {
-    pub editions: Editions,
+    pub deltas: Deltas,
     pub reading: Reading,
     pub shipments: Shipments,
     /// When the last letter was written to it, and the last new one came from it, on the local clock.
@@ -57,14 +57,14 @@ pub struct Correspondent {
     next_round: Millis,
     transit: Transit,
 
-    /// What the latest edition was cut from.
+    /// What the latest delta was cut from.
     version: u64,
     swept: SweepSet,
-    is_edition_due: bool,
-    /// Messages for the next edition.
+    is_delta_due: bool,
+    /// Messages for the next delta.
     enclosures: Vec<Message>,
-    edition_ration: Ration,
-    /// The edition of the last legacy that this start drew up, and when it may draw up the next.
+    delta_ration: Ration,
+    /// The delta of the last resume point that this start drew up, and when it may draw up the next.
     bequeathed: (u64, Millis),
 
     is_bulletin_due: bool,
@@ -86,7 +86,7 @@ impl Correspondent {
     fn take_back(&mut self, now: Millis) {
         let leaving = self.departures.iter().filter(|&&at| now < at + DEPARTURE_SLACK).count();
         let left = self.serial.saturating_sub((leaving as u64).max(u64::from(!self.can_post)));
-        self.editions.take_back(left);
+        self.deltas.take_back(left);
         self.shipments.take_back(left);
     }
 
@@ -142,7 +142,7 @@ impl Transport {
 
     /// Whether any pack is on its way to the node.
     pub fn is_sending_to(&self, node: NodeId) -> bool {
-        self.receiver(node).is_some_and(|peer| peer.courier.window.packs().next().is_some())
+        self.receiver(node).is_some_and(|peer| peer.send_queue.window.packs().next().is_some())
             || self.shipments_in_pass(node).is_some_and(|it| it.bytes() > 0)
     }
 
@@ -171,8 +171,8 @@ impl TransportMut<'_> {
         let Some(rate) = rate.filter(|_| self.transport.receiver(to).is_none()) else {
             return false;
         };
-        let (since, courier) = (self.cx.now, Courier::expecting(rate));
-        self.transport.passes.insert(to, Peer { since, courier, ..Peer::default() });
+        let (since, send_queue) = (self.cx.now, SendQueue::expecting(rate));
+        self.transport.passes.insert(to, Peer { since, send_queue, ..Peer::default() });
         self.transport.contacts.meet(to, since);
         self.cx.sync.correspond(to, None);
         let correspondent = self.correspondent(to);
@@ -229,7 +229,7 @@ impl TransportMut<'_> {
         messages
     }
 
-    /// One of those messages could not be decoded, so this node cannot claim to have any edition.
+    /// One of those messages could not be decoded, so this node cannot claim to have any delta.
     pub fn spoil_reading(&mut self, writer: StartId) {
         self.correspondent(writer.node).reading.spoil(writer);
         self.save_bookmarks(writer.node);
@@ -240,7 +240,7 @@ impl TransportMut<'_> {
         self.cx.write(Write::Put(Record::Bookmarks(writer, bookmarks)));
     }
 
-    /// Has the answer to the correspondent's latest recall go with the next edition.
+    /// Has the answer to the correspondent's latest recall go with the next delta.
     pub fn enclose(&mut self, to: NodeId, messages: impl Iterator<Item = Message>) {
         let Correspondent { enclosures, .. } = self.correspondent(to);
         enclosures.extend(messages.take(MOST_ENCLOSURES.saturating_sub(enclosures.len())));

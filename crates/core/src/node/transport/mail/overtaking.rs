@@ -44,7 +44,7 @@ impl TransportMut<'_> {
             correspondent.transit.last_landing = 0;
             let time = LEAST_TIME.clamp(left / SHARE, left / 2);
             let bytes = (time / SECOND).saturating_mul(bytes_per_s);
-            correspondent.editions.repeat(bytes as usize);
+            correspondent.deltas.repeat(bytes as usize);
             correspondent.shipments.repeat_later_than(much_later, bytes);
         }
     }

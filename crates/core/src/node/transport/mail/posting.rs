@@ -15,7 +15,7 @@ use crate::wire::Message;
 /// A letter takes the link for about this long, so that urgent news waits no longer.
 const LETTER_SECONDS: u64 = 2;
 const LEAST_LETTER_BYTES: u64 = 16_000;
-/// A longer consignment goes in an edition, which is cut into leaves.
+/// A longer consignment goes in a delta, which is cut into leaves.
 const MOST_CONSIGNMENT_BYTES: usize = 64_000;
 /// The last thing to be put in a letter can overshoot by a consignment and a grain.
 const MOST_LETTER_BYTES: u64 = (MAX_LETTER_BYTES - MOST_CONSIGNMENT_BYTES) as u64 - 8000;
@@ -43,7 +43,7 @@ impl TransportMut<'_> {
         let size = rate.saturating_mul(LETTER_SECONDS).clamp(LEAST_LETTER_BYTES, MOST_LETTER_BYTES);
         let mut used = 0;
         self.begin_round_in_time(to, rate);
-        self.cut_edition_in_time(to, rate);
+        self.cut_delta_in_time(to, rate);
         self.overtake(to, rate);
 
         let correspondent = &self.transport.correspondents[&to];
@@ -56,7 +56,7 @@ impl TransportMut<'_> {
             letter.bulletin = Some(Bytes(bulletin));
         }
         while used < size
-            && let Some(leaf) = self.correspondent(to).editions.next(serial)
+            && let Some(leaf) = self.correspondent(to).deltas.next(serial)
         {
             used += leaf.bytes.0.len() as u64 + ENTRY_BYTES;
             letter.leaves.push(leaf);
@@ -71,7 +71,7 @@ impl TransportMut<'_> {
         let has_cargo = !letter.consignments.is_empty() || !letter.pieces.is_empty();
         if !has_cargo && letter.leaves.is_empty() && letter.bulletin.is_none() {
             if !correspondent.enclosures.is_empty() {
-                self.cx.wake_at(correspondent.edition_ration.ready_at().max(now + 1));
+                self.cx.wake_at(correspondent.delta_ration.ready_at().max(now + 1));
             }
             return None;
         }
@@ -96,55 +96,55 @@ impl TransportMut<'_> {
         (correspondent.next_round, correspondent.is_bulletin_due) = (self.cx.now + ROUND, true);
         let airtime = correspondent.count_airtime(self.cx.now);
         let since_last = airtime - std::mem::replace(&mut correspondent.airtime_at_round, airtime);
-        if correspondent.editions.has_unsent() {
+        if correspondent.deltas.has_unsent() {
             return;
         }
         if airtime - correspondent.airtime_at_bulletin > SOL {
             // It may have lost its disk, and have no way to say so.
             correspondent.airtime_at_bulletin = airtime;
-            correspondent.editions.start_over();
-        } else if correspondent.editions.is_bloated() {
-            let (_, confirmed) = correspondent.editions.confirmed();
-            let (messages, mark) = self.edition_since(to, &confirmed);
-            self.correspondent(to).editions.compact(&messages, mark);
+            correspondent.deltas.start_over();
+        } else if correspondent.deltas.is_bloated() {
+            let (_, confirmed) = correspondent.deltas.confirmed();
+            let (messages, mark) = self.delta_since(to, &confirmed);
+            self.correspondent(to).deltas.compact(&messages, mark);
         }
         let bytes = (since_last / SECOND).saturating_mul(rate) / SHARE;
-        self.correspondent(to).editions.repeat(bytes as usize);
+        self.correspondent(to).deltas.repeat(bytes as usize);
     }
 
-    fn cut_edition_in_time(&mut self, to: NodeId, rate: u64) {
+    fn cut_delta_in_time(&mut self, to: NodeId, rate: u64) {
         let correspondent = &self.transport.correspondents[&to];
-        let (latest, since) = correspondent.editions.latest();
-        let has_news = correspondent.is_edition_due
+        let (latest, since) = correspondent.deltas.latest();
+        let has_news = correspondent.is_delta_due
             || latest == 0
             || correspondent.version != self.cx.ledger.version()
             || !correspondent.enclosures.is_empty()
             || !self.cx.sync.sweeps.known().news_for(&correspondent.swept).is_empty();
         // News that waits for a slow link takes no memory while it is only in the ledger.
         if !has_news
-            || correspondent.editions.has_unsent()
-            || !self.cx.is_due(correspondent.edition_ration.ready_at())
+            || correspondent.deltas.has_unsent()
+            || !self.cx.is_due(correspondent.delta_ration.ready_at())
         {
             return;
         }
-        let (mut messages, mark) = self.edition_since(to, &since);
+        let (mut messages, mark) = self.delta_since(to, &since);
         let correspondent = self.transport.correspondents.entry(to).or_default();
         messages.append(&mut correspondent.enclosures);
-        let before = correspondent.editions.backlog_bytes();
-        correspondent.editions.add(&messages, mark);
-        let bytes = correspondent.editions.backlog_bytes() - before;
-        correspondent.edition_ration.spend(self.cx.now, bytes, rate);
-        (correspondent.is_edition_due, correspondent.is_bulletin_due) = (false, true);
+        let before = correspondent.deltas.backlog_bytes();
+        correspondent.deltas.add(&messages, mark);
+        let bytes = correspondent.deltas.backlog_bytes() - before;
+        correspondent.delta_ration.spend(self.cx.now, bytes, rate);
+        (correspondent.is_delta_due, correspondent.is_bulletin_due) = (false, true);
         correspondent.version = self.cx.ledger.version();
         correspondent.swept = self.cx.sync.sweeps.known().clone();
     }
 
-    fn edition_since(&self, to: NodeId, mark: &Mark) -> (Vec<Message>, Mark) {
+    fn delta_since(&self, to: NodeId, mark: &Mark) -> (Vec<Message>, Mark) {
         let (correspondent, sync) = (&self.transport.correspondents[&to], &self.cx.sync);
         let start = correspondent.latest.map(|(start, ..)| start);
         let scope = &self.transport.scope_of(self.cx, to);
-        let legacy = correspondent.editions.legacy.as_ref();
-        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope, legacy);
+        let resume_point = correspondent.deltas.resume_point.as_ref();
+        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope, resume_point);
         // A signature stands for all that is in the signer's scope, so each side must know the other's.
         if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
             messages.extend(sync.scope().map(SyncMessage::Widen));
@@ -166,19 +166,19 @@ impl TransportMut<'_> {
         let (bytes, ended) =
             correspondent.shipments.write(letter, room, self.cx.data_scale, transit)?;
         if let Some(pack) = ended {
-            self.transport.passes.get_mut(&to)?.courier.window.end(pack, false, self.cx.now);
+            self.transport.passes.get_mut(&to)?.send_queue.window.end(pack, false, self.cx.now);
         }
         Some(bytes)
     }
 
     /// Takes one step towards having the right shipment first in line. `None` if it is.
     fn line_up_cargo(&mut self, to: NodeId) -> Option<()> {
-        let courier = &mut self.transport.passes.get_mut(&to)?.courier;
+        let send_queue = &mut self.transport.passes.get_mut(&to)?.send_queue;
         let shipments = &mut self.transport.correspondents.get_mut(&to)?.shipments;
         if let Some((_, pack, true)) = shipments.first() {
             let Shipment { progress, .. } = shipments.remove(pack)?;
-            courier.window.end(pack, false, self.cx.now);
-            courier.lacks(pack);
+            send_queue.window.end(pack, false, self.cx.now);
+            send_queue.lacks(pack);
             self.ship(to, pack, Some(progress));
             return Some(());
         }
@@ -187,7 +187,7 @@ impl TransportMut<'_> {
         if shipments.is_full() || shipments.bytes() > room {
             return None;
         }
-        let pack = courier.next_before(shipments.first().map(|(rank, ..)| rank))?;
+        let pack = send_queue.next_before(shipments.first().map(|(rank, ..)| rank))?;
         self.ship(to, pack, None);
         Some(())
     }
@@ -223,7 +223,7 @@ impl TransportMut<'_> {
             };
             for pack in correspondent.shipments.tidy(self.cx.now, is_needless) {
                 if let Some(peer) = self.transport.passes.get_mut(&to) {
-                    peer.courier.window.end(pack, false, self.cx.now);
+                    peer.send_queue.window.end(pack, false, self.cx.now);
                 }
             }
         }

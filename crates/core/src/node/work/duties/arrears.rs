@@ -8,7 +8,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use crate::ids::{PlanId, TaskId};
-use crate::io::Limits;
+use crate::io::SizeLimits;
 
 /// Fewer than this never wait, so that a job or a small plan is not held up behind a huge one.
 const FEW_TASKS: usize = 64;
@@ -25,7 +25,7 @@ impl Arrears {
     }
 
     /// Whether these tasks must wait for a later step. They are then kept for it.
-    pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>, limits: &Limits) -> bool {
+    pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>, limits: &SizeLimits) -> bool {
         let must_wait = self.reviewed >= limits.step_tasks && tasks.len() >= FEW_TASKS;
         match must_wait {
             true => self.waiting.insert(TaskId::range(plan, tasks)),
@@ -35,7 +35,7 @@ impl Arrears {
     }
 
     /// The next tasks to review, while this step has room for more.
-    pub fn next(&mut self, limits: &Limits) -> Option<(PlanId, Range<u32>)> {
+    pub fn next(&mut self, limits: &SizeLimits) -> Option<(PlanId, Range<u32>)> {
         let room = limits.step_tasks.checked_sub(self.reviewed).filter(|&room| room > 0)?;
         let Range { start, end } = self.waiting.first()?.clone();
         crate::cover!("a review of tasks takes several steps");

@@ -4,8 +4,8 @@
 //! to a host by any carrier, and the host asks for the inputs.
 
 use crate::ids::NodeId;
-use crate::ledger::cards::Trouble;
 use crate::ledger::task::{Cause, TaskCell};
+use crate::ledger::values::Trouble;
 use crate::needs::Demand;
 use crate::node::access::WorkMut;
 use crate::node::transport::kind_digest;

@@ -2,8 +2,8 @@
 
 use super::lacked_room;
 use crate::ids::{NodeId, TaskId};
-use crate::ledger::cards::{Appetite, Trouble};
 use crate::ledger::task::TaskCell;
+use crate::ledger::values::{Appetite, Trouble};
 use crate::node::access::WorkMut;
 use crate::node::transport::kind_digest;
 use crate::node::work::agenda::State;

@@ -16,7 +16,7 @@ const FIRST_LENGTH: Millis = 90 * SECOND;
 const MEMORY: f64 = 16.0;
 
 #[derive(Debug, Default)]
-pub struct LinkLore {
+pub struct LinkStats {
     neighbours: BTreeMap<NodeId, Neighbour>,
     any: Usual,
     forecast_bytes: Mean,
@@ -64,7 +64,7 @@ impl Mean {
     }
 }
 
-impl LinkLore {
+impl LinkStats {
     pub fn expect(&mut self, me: NodeId, fleet: &Fleet, forecast: &Forecast) {
         for neighbour in self.neighbours.values_mut() {
             neighbour.forecast.clear();

@@ -1,6 +1,6 @@
 //! Whether a peer should get a pack, and how soon: what the policy is told, and what follows from its answer.
 
-use super::waybills::Holders;
+use super::transfer_records::Holders;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::access::TransportMut;
@@ -49,12 +49,12 @@ impl TransportMut<'_> {
         let mut all = Decisions::default();
         self.weigh(to, &packs, &mut all);
         if all.has_surprise {
-            let mut rest = self.transport.shipping.sweeps.take_passed_over(to);
+            let mut rest = self.transport.shipping.scans.take_passed_over(to);
             rest.retain(|pack| packs.binary_search(pack).is_err());
             self.weigh(to, &rest, &mut all);
         }
         let shipping = &mut self.transport.shipping;
-        shipping.sweeps.pass_over(to, &all.to_pass_over);
+        shipping.scans.pass_over(to, &all.to_pass_over);
         for (pack, until) in all.withheld {
             shipping.withheld.add(pack, until);
         }
@@ -64,8 +64,7 @@ impl TransportMut<'_> {
     fn weigh(&mut self, to: NodeId, packs: &[PackId], all: &mut Decisions) {
         self.cx.effort.weighed_packs += packs.len() as u64;
         let summary = self.summary();
-        let (view, was_passed) =
-            (summary.view(), self.transport.shipping.sweeps.is_passed_over(to));
+        let (view, was_passed) = (summary.view(), self.transport.shipping.scans.is_passed_over(to));
         for &pack in packs {
             let decision = self.carry(&view, to, pack);
             all.ranked.extend(decision.carry.map(|carry| (carry.rank, pack)));
@@ -89,7 +88,7 @@ impl TransportMut<'_> {
     }
 
     fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Decision> {
-        let peer = self.transport.receiver(to).filter(|peer| peer.courier.is_open(pack))?;
+        let peer = self.transport.receiver(to).filter(|peer| peer.send_queue.is_open(pack))?;
         if self.transport.shipments_in_pass(to).is_some_and(|it| it.contains(pack)) {
             return None;
         }
@@ -99,7 +98,7 @@ impl TransportMut<'_> {
         }
         let stored = self.storage.shelf().get(pack)?;
         let (bytes, is_pressing) =
-            (stored.usage.bytes, self.transport.shipping.sweeps.is_pressing(pack));
+            (stored.usage.bytes, self.transport.shipping.scans.is_pressing(pack));
         let bound_for = if is_pressing {
             self.storage.bound_for(self.cx, &stored.manifest)
         } else {
@@ -107,7 +106,10 @@ impl TransportMut<'_> {
         };
         let label = &Label { to: bound_for.into_vec(), ..stored.manifest.label };
         let wanted_by = self.names.requests().wanters(pack);
-        if peer.courier.is_too_large(bytes) && !label.to.contains(&to) && !wanted_by.contains(&to) {
+        if peer.send_queue.is_too_large(bytes)
+            && !label.to.contains(&to)
+            && !wanted_by.contains(&to)
+        {
             return None;
         }
         let end_of_patience = |since: Millis| {
@@ -115,7 +117,8 @@ impl TransportMut<'_> {
                 .filter(|&end| self.cx.now < end)
         };
         let takers = self.transport.peers.iter();
-        let takers = takers.filter_map(|(&id, peer)| Some((id, peer.courier.window.since(pack)?)));
+        let takers =
+            takers.filter_map(|(&id, peer)| Some((id, peer.send_queue.window.since(pack)?)));
         let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
         let taken_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
         // The destination gets the pack anyway, so a second copy on any other peer would be a third.
@@ -125,7 +128,7 @@ impl TransportMut<'_> {
         let mut holders = Holders::new();
         holders.extend(
             is_pressing
-                .then(|| self.transport.shipping.waybills.holders(pack))
+                .then(|| self.transport.shipping.transfer_records.holders(pack))
                 .into_iter()
                 .flatten(),
         );
@@ -140,7 +143,7 @@ impl TransportMut<'_> {
             });
         // Readers only set a pack's rank. A popular one has a whole plan's, and most peers have it.
         let popular = self.storage.custody().popular.contains(&pack);
-        let is_ranked = !popular || peer.courier.known_to_lack(pack) || wanted_by.contains(&to);
+        let is_ranked = !popular || peer.send_queue.known_to_lack(pack) || wanted_by.contains(&to);
         let readers =
             if is_ranked { self.readers_in(&stored.manifest) } else { Default::default() };
         let cargo = Cargo {
@@ -153,8 +156,8 @@ impl TransportMut<'_> {
             sound: self.cx.suspects.is_sound(cell),
             repair: self.goes_before_results(to, stored, cell),
             leaving: leaving_until.is_some(),
-            begun_by: self.transport.shipping.sweeps.begun_by(pack),
-            lately_cached: peer.courier.lately_cached(pack),
+            begun_by: self.transport.shipping.scans.begun_by(pack),
+            lately_cached: peer.send_queue.lately_cached(pack),
             direct: direct_until.is_some(),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
@@ -167,7 +170,7 @@ impl TransportMut<'_> {
             link: self.summary().link(to)?,
         };
         let carry = self.cx.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
-        let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
+        let carry = carry.filter(|carry| carry.custody || !peer.send_queue.known_to_have(pack));
         let holds_until = leaving_until.into_iter().chain(direct_until).min();
         let is_news = carry.is_some_and(|carry| carry.custody || !holders.contains(&to));
         let is_jammed = is_awaited
@@ -177,7 +180,7 @@ impl TransportMut<'_> {
         let may_pass_over = is_jammed && !is_news && holds_until.is_none();
         let holds_until = holds_until.filter(|_| carry.is_none());
         let needs_no_offer =
-            peer.courier.known_to_lack(pack) || self.transport.passes.contains_key(&to);
+            peer.send_queue.known_to_lack(pack) || self.transport.passes.contains_key(&to);
         let is_sure = carry.is_some_and(|carry| carry.custody || needs_no_offer);
         Some(Decision { carry, holds_until, is_sure, may_pass_over })
     }
@@ -205,7 +208,7 @@ impl TransportMut<'_> {
         let Some(peer) = self.transport.receiver(to).filter(|_| closed > 0) else { return true };
         let (told, on_its_way) = match self.transport.shipments_in_pass(to) {
             Some(shipments) => (&shipments.load, shipments.bytes()),
-            None => (&peer.load, peer.courier.window.queued_bytes()),
+            None => (&peer.load, peer.send_queue.window.queued_bytes()),
         };
         let room = told.as_ref().map_or(0, |load| load.room_bytes + load.repair_room_bytes);
         closed + on_its_way + bytes <= room
@@ -226,11 +229,12 @@ impl TransportMut<'_> {
     /// them was last known to answer.
     fn goes_direct(&self, pack: PackId, cell: &PackCell, to: &[NodeId]) -> Option<Millis> {
         let answered = |node: &NodeId| {
-            let Peer { courier, .. } =
+            let Peer { send_queue, .. } =
                 self.transport.peers.get(node).filter(|peer| peer.load.is_some())?;
-            let soon = courier.window.admits(u64::MAX) || courier.window.since(pack).is_some();
-            (soon && !courier.has_declined(pack))
-                .then(|| self.cx.now - courier.quiet_for(self.cx.now))
+            let soon =
+                send_queue.window.admits(u64::MAX) || send_queue.window.since(pack).is_some();
+            (soon && !send_queue.has_declined(pack))
+                .then(|| self.cx.now - send_queue.quiet_for(self.cx.now))
         };
         let awaiting = to.iter().filter(|&&to| to != self.cx.me && cell.awaited_by(to));
         awaiting.map(answered).min().flatten()

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::sweeps::Sweeps;
-use super::waybills::Waybills;
+use super::scans::Scans;
+use super::transfer_records::TransferRecords;
 use super::weighing::Decision;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
@@ -21,13 +21,13 @@ use crate::wire::{Brief, Holding, Message, Outcome};
 /// A sample of the packs that are passed over is this share of a lot of the backlog.
 const SAMPLE_SHARE: usize = 4;
 
-/// What a node's couriers share.
+/// What a node's send queues share.
 #[derive(Debug, Default)]
 pub struct Shipping {
     pub(super) withheld: Withheld,
-    pub(super) waybills: Waybills,
-    pub(super) sweeps: Sweeps,
-    /// The packs to think again about at the next dispatch.
+    pub(super) transfer_records: TransferRecords,
+    pub(super) scans: Scans,
+    /// The packs to think again about before more are sent.
     changed: Vec<PackId>,
     renewed_at: Millis,
 }
@@ -60,19 +60,19 @@ impl TransportMut<'_> {
 
     /// The contact ended while the pack was on its way.
     pub fn note_cut(&mut self, to: NodeId, pack: PackId) {
-        self.transport.shipping.sweeps.note_cut(to, pack);
+        self.transport.shipping.scans.note_cut(to, pack);
         self.reconsider(pack);
     }
 
     /// No peer can have a pack that has only just been closed.
     pub fn note_new_pack(&mut self, pack: PackId) {
         for peer in self.transport.peers.values_mut() {
-            peer.courier.lacks(pack);
+            peer.send_queue.lacks(pack);
         }
     }
 
     pub fn note_sender(&mut self, from: NodeId, pack: PackId) {
-        self.transport.peers.entry(from).and_modify(|peer| peer.courier.has(pack));
+        self.transport.peers.entry(from).and_modify(|peer| peer.send_queue.has(pack));
     }
 
     /// Has the inputs of the work that is earmarked for a peer considered for it.
@@ -81,16 +81,16 @@ impl TransportMut<'_> {
             (self.transport.peers.get_mut(&to), self.work.earmarks().get(&to))
         {
             for pack in earmarks.packs() {
-                peer.courier.consider(pack);
+                peer.send_queue.consider(pack);
             }
         }
     }
 
-    /// Tells each courier of the changed packs that may concern its peer.
+    /// Tells each send queue of the changed packs that may concern its peer.
     fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
         let mut packs = newly_wanted;
         for &pack in &packs {
-            self.transport.shipping.waybills.forget_readers(pack);
+            self.transport.shipping.transfer_records.forget_readers(pack);
         }
         packs.append(&mut self.transport.shipping.changed);
         packs.extend(self.transport.shipping.withheld.take_due(self.cx.now));
@@ -99,27 +99,29 @@ impl TransportMut<'_> {
         let role = self.cx.spec().role;
         for pack in packs {
             let is_pressing = self.is_pressing(pack);
-            self.transport.shipping.sweeps.set_pressing(pack, is_pressing);
+            self.transport.shipping.scans.set_pressing(pack, is_pressing);
             let concerns_all = is_pressing
                 || self.storage.custody().popular.contains(&pack)
                 || !self.names.requests().wanters(pack).is_empty();
             for (&id, peer) in self.transport.receivers_mut() {
                 if concerns_all || self.cx.fleet.role(id) >= role {
-                    peer.courier.consider(pack);
+                    peer.send_queue.consider(pack);
                 }
             }
         }
     }
 
-    pub fn dispatch(&mut self, newly_wanted: Vec<PackId>) {
+    pub fn send_packs(&mut self, newly_wanted: Vec<PackId>) {
         self.pass_on_changes(newly_wanted);
         // What only one peer need have goes to the first, so those that are likely to be quick lead.
-        let place = |(&id, Peer { courier, .. }): (&NodeId, &Peer)| {
-            let is_stalled = courier.quiet_for(self.cx.now) > self.transport.patience(id, 0);
-            (is_stalled, Reverse((self.cx.fleet.role(id), courier.window.bytes_per_s())), id)
+        let place = |(&id, Peer { send_queue, .. }): (&NodeId, &Peer)| {
+            let is_stalled = send_queue.quiet_for(self.cx.now) > self.transport.patience(id, 0);
+            (is_stalled, Reverse((self.cx.fleet.role(id), send_queue.window.bytes_per_s())), id)
         };
-        let ready =
-            self.transport.receivers().filter(|(_, it)| it.load.is_some() && it.courier.has_work());
+        let ready = self
+            .transport
+            .receivers()
+            .filter(|(_, it)| it.load.is_some() && it.send_queue.has_work());
         let mut ready: Vec<_> = ready.map(place).collect();
         ready.sort_unstable();
         for (.., peer) in ready {
@@ -129,7 +131,7 @@ impl TransportMut<'_> {
                 if self.cx.sync.has_told(peer) {
                     self.consign(peer);
                 }
-                if !self.transport.receiver(peer).is_some_and(|it| it.courier.wants_backlog()) {
+                if !self.transport.receiver(peer).is_some_and(|it| it.send_queue.wants_backlog()) {
                     break;
                 }
             }
@@ -141,10 +143,10 @@ impl TransportMut<'_> {
     fn offer(&mut self, to: NodeId) {
         let peer = self.transport.peers.get_mut(&to).or(self.transport.passes.get_mut(&to));
         let Some(peer) = peer else { return };
-        let (mut packs, sweeps) = peer.courier.take_pending();
-        if sweeps {
+        let (mut packs, scans) = peer.send_queue.take_pending();
+        if scans {
             let sample = self.cx.limits.backlog_packs.div_ceil(SAMPLE_SHARE);
-            packs.extend(self.transport.shipping.sweeps.pressing_for(to, sample));
+            packs.extend(self.transport.shipping.scans.pressing_for(to, sample));
             packs.extend(&self.storage.custody().popular);
             packs.extend(
                 self.names
@@ -152,33 +154,33 @@ impl TransportMut<'_> {
                     .wanted_packs()
                     .chain(self.work.earmarks().get(&to).into_iter().flat_map(Earmarks::packs)),
             );
-            packs.extend(self.transport.shipping.sweeps.begun(to));
+            packs.extend(self.transport.shipping.scans.begun(to));
             // Copies drain upwards, so a peer of a lower role takes the backlog only if no other can.
             let is_lower = |node| self.cx.fleet.role(node) < self.cx.spec().role;
             let mut met = self.transport.contacts.meetings.keys();
             let takes_backlog =
                 !is_lower(to) || met.all(|&it| is_lower(it) || self.cx.absences.is_overdue(it));
-            peer.courier.allow_backlog(if takes_backlog {
+            peer.send_queue.allow_backlog(if takes_backlog {
                 self.storage.custody().outbound.len()
             } else {
                 0
             });
         }
-        let count = peer.courier.take_backlog(sweeps, self.cx.limits.backlog_packs);
+        let count = peer.send_queue.take_backlog(scans, self.cx.limits.backlog_packs);
         let mut lot =
-            self.transport.shipping.sweeps.backlog(to, &self.storage.custody().outbound, count);
+            self.transport.shipping.scans.backlog(to, &self.storage.custody().outbound, count);
         if packs.is_empty() && count == 0 {
             return;
         }
         let is_last_lot = lot.len() < count;
         packs.append(&mut lot);
         let ranked = self.rank(to, packs);
-        let Some(Peer { courier, .. }) = self.transport.receiver_mut(to) else { return };
-        // A rover takes a backlog only by exception, and the next sweep goes on from here.
+        let Some(Peer { send_queue, .. }) = self.transport.receiver_mut(to) else { return };
+        // A rover takes a backlog only by exception, and the next scan goes on from here.
         if is_last_lot || count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
-            courier.allow_backlog(0);
+            send_queue.allow_backlog(0);
         }
-        let unknown = courier.enqueue(ranked, self.cx.now);
+        let unknown = send_queue.enqueue(ranked, self.cx.now);
         if unknown.is_empty() {
             return;
         }
@@ -191,12 +193,12 @@ impl TransportMut<'_> {
             _ => Holding::Nothing,
         };
         let holdings = Vec::from_iter(unknown.iter().map(holding));
-        self.transport.passes.entry(to).and_modify(|peer| _ = peer.courier.answered(&holdings));
+        self.transport.passes.entry(to).and_modify(|peer| _ = peer.send_queue.answered(&holdings));
     }
 
     fn consign(&mut self, to: NodeId) {
         while let Some(pack) =
-            self.transport.peers.get_mut(&to).and_then(|peer| peer.courier.next())
+            self.transport.peers.get_mut(&to).and_then(|peer| peer.send_queue.next())
         {
             if let Some((message, _)) = self.consignment(to, pack) {
                 self.cx.send(to, message);
@@ -209,7 +211,7 @@ impl TransportMut<'_> {
         let Decision { carry, holds_until, may_pass_over, .. } =
             self.carry(&self.summary().view(), to, pack);
         if may_pass_over {
-            self.transport.shipping.sweeps.pass_over(to, &[pack]);
+            self.transport.shipping.scans.pass_over(to, &[pack]);
         }
         if let Some(until) = holds_until {
             self.transport.shipping.withheld.add(pack, until);
@@ -217,11 +219,11 @@ impl TransportMut<'_> {
         let (Carry { custody, rank }, stored) = (carry?, self.storage.shelf().get(pack)?);
         let cell = PackCell::clone(self.cx.ledger.pack(pack)?);
         let repair = self.goes_before_results(to, stored, &cell);
-        let Peer { courier, .. } = self.transport.receiver_mut(to)?;
-        let has_manifest = courier.has_manifest(pack);
+        let Peer { send_queue, .. } = self.transport.receiver_mut(to)?;
+        let has_manifest = send_queue.has_manifest(pack);
         let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
-        courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
-        let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
+        send_queue.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
+        let mut holders = self.transport.shipping.transfer_records.holders(pack).into_vec();
         holders.retain(|&node| !cell.kept_by(node));
         let manifest = Brief::of(stored.manifest.clone());
         let message = match has_manifest {
@@ -233,26 +235,23 @@ impl TransportMut<'_> {
 
     pub fn hear_of_holders(&mut self, pack: PackId, from: NodeId, others: &[NodeId]) {
         for &node in others.iter().chain([&from]).filter(|&&node| self.cx.fleet.contains(node)) {
-            self.transport.shipping.waybills.add_holder(pack, node);
+            self.transport.shipping.transfer_records.add_holder(pack, node);
         }
     }
 
-    /// Has the couriers start over, on fresh knowledge of the packs.
-    pub fn renew_couriers(&mut self) {
-        // A contact that began since the last time has had its sweep, and most end before the next.
+    /// Has the send queues start over, on fresh knowledge of the packs.
+    pub fn renew_send_queues(&mut self) {
+        // A contact that began since the last time has had its scan, and most end before the next.
         let last = std::mem::replace(&mut self.transport.shipping.renewed_at, self.cx.now);
         let lasting = self.transport.receivers_mut().filter(|(_, peer)| peer.since <= last);
         for (_, peer) in lasting {
-            peer.courier.forget(self.cx.now);
+            peer.send_queue.forget(self.cx.now);
         }
-        self.transport
-            .shipping
-            .sweeps
-            .relax(|pack| self.storage.custody().outbound.contains(&pack));
+        self.transport.shipping.scans.relax(|pack| self.storage.custody().outbound.contains(&pack));
         let (outbound, incoming) = (&self.storage.custody().outbound, self.storage.incoming());
         self.transport
             .shipping
-            .waybills
+            .transfer_records
             .renew(|pack| outbound.contains(&pack) || incoming.contains_key(&pack));
     }
 
@@ -276,44 +275,46 @@ impl TransportMut<'_> {
     }
 
     pub fn offer_answered(&mut self, from: NodeId, holdings: &[Holding]) {
-        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return };
-        for (pack, &holding) in courier.answered(holdings).into_iter().zip(holdings) {
+        let Some(Peer { send_queue, .. }) = self.transport.peers.get_mut(&from) else { return };
+        for (pack, &holding) in send_queue.answered(holdings).into_iter().zip(holdings) {
             let lacks = holding != Holding::Whole;
             if lacks && self.storage.custody().popular.contains(&pack) {
-                courier.consider(pack);
+                send_queue.consider(pack);
             }
             // If it has a use for this one after all, it may have for the others too.
-            let sweeps = &mut self.transport.shipping.sweeps;
-            if lacks && sweeps.is_passed_over(from)(pack) {
-                for pack in sweeps.take_passed_over(from) {
-                    courier.consider(pack);
+            let scans = &mut self.transport.shipping.scans;
+            if lacks && scans.is_passed_over(from)(pack) {
+                for pack in scans.take_passed_over(from) {
+                    send_queue.consider(pack);
                 }
             }
             match lacks {
-                true => self.transport.shipping.waybills.remove_holder(pack, from),
-                false => self.transport.shipping.waybills.add_holder(pack, from),
+                true => self.transport.shipping.transfer_records.remove_holder(pack, from),
+                false => self.transport.shipping.transfer_records.add_holder(pack, from),
             }
         }
     }
 
     /// Tells whether the peer now has the pack.
     pub fn receipted(&mut self, from: NodeId, pack: PackId, outcome: Outcome) -> bool {
-        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return false };
-        if !courier.receipted(from, pack, &outcome, self.cx.now) {
+        let Some(Peer { send_queue, .. }) = self.transport.peers.get_mut(&from) else {
+            return false;
+        };
+        if !send_queue.receipted(from, pack, &outcome, self.cx.now) {
             return false;
         }
-        if let Some(it) = courier.window.quickest_receipt() {
+        if let Some(it) = send_queue.window.quickest_receipt() {
             self.transport.contacts.links.time_receipt(it);
         }
         // Other peers may have been passed over for this one.
         if self.transport.shipping.withheld.until.remove(&pack).is_some()
-            || !courier.known_to_have(pack)
+            || !send_queue.known_to_have(pack)
         {
             self.reconsider(pack);
         }
         let Outcome::Stored { cell, .. } = outcome else { return false };
-        self.transport.shipping.sweeps.note_stored(from, pack);
-        self.transport.shipping.waybills.add_holder(pack, from);
+        self.transport.shipping.scans.note_stored(from, pack);
+        self.transport.shipping.transfer_records.add_holder(pack, from);
         self.cx.ledger.add_to_pack(pack, cell);
         true
     }

@@ -17,7 +17,7 @@ pub type Holders = SmallVec<[NodeId; MOST_HOLDERS]>;
 type Stakes = SmallVec<[Stake; 1]>;
 
 #[derive(Debug, Default)]
-pub struct Waybills {
+pub struct TransferRecords {
     /// The latest heard of is last. They may have deleted their copies since.
     holders: FxHashMap<PackId, Holders>,
     /// How many packs had holders when those that no longer travel were last forgotten.
@@ -27,7 +27,7 @@ pub struct Waybills {
     readers: RefCell<FxHashMap<PackId, Stakes>>,
 }
 
-impl Waybills {
+impl TransferRecords {
     pub fn holders(&self, pack: PackId) -> Holders {
         self.holders.get(&pack).cloned().unwrap_or_default()
     }
@@ -95,7 +95,7 @@ impl TransportMut<'_> {
         };
         self.transport
             .shipping
-            .waybills
+            .transfer_records
             .results
             .borrow_mut()
             .entry(manifest.id)
@@ -137,7 +137,7 @@ impl TransportMut<'_> {
         };
         self.transport
             .shipping
-            .waybills
+            .transfer_records
             .readers
             .borrow_mut()
             .entry(manifest.id)

@@ -20,7 +20,7 @@ use crate::ids::{NodeId, PackId};
 type Neighbours = u128;
 
 #[derive(Debug, Default)]
-pub struct Sweeps {
+pub struct Scans {
     /// The packs that are unsaved, awaited or urgent, each with the neighbours for which it is passed over.
     pressing: FxHashMap<PackId, Neighbours>,
     /// In the order of their bits, each with where its next sample begins. Nothing is passed over for
@@ -32,7 +32,7 @@ pub struct Sweeps {
     cut: BTreeMap<PackId, NodeId>,
 }
 
-impl Sweeps {
+impl Scans {
     pub fn set_pressing(&mut self, pack: PackId, is_pressing: bool) {
         _ = if is_pressing { self.pressing.insert(pack, 0) } else { self.pressing.remove(&pack) };
     }
@@ -142,36 +142,36 @@ mod tests {
     #[test]
     fn samples_get_round_to_every_pack_that_is_passed_over() {
         let packs = Vec::from_iter((0..10).map(|seq| PackId { seq, ..PackId::default() }));
-        let (mut sweeps, peer) = (Sweeps::default(), NodeId(1));
+        let (mut scans, peer) = (Scans::default(), NodeId(1));
         for &pack in &packs {
-            sweeps.set_pressing(pack, true);
+            scans.set_pressing(pack, true);
         }
-        sweeps.pass_over(peer, &packs);
-        let lots = [(); 4].map(|()| sweeps.pressing_for(peer, 3));
+        scans.pass_over(peer, &packs);
+        let lots = [(); 4].map(|()| scans.pressing_for(peer, 3));
         assert!(lots.iter().all(|lot| lot.len() == 3));
         assert_eq!(BTreeSet::from_iter(lots.into_iter().flatten()).len(), 10);
-        assert_eq!(sweeps.pressing_for(NodeId(2), 3).len(), 10);
-        sweeps.set_pressing(packs[4], true);
-        assert_eq!(sweeps.pressing_for(peer, 0), [packs[4]]);
+        assert_eq!(scans.pressing_for(NodeId(2), 3).len(), 10);
+        scans.set_pressing(packs[4], true);
+        assert_eq!(scans.pressing_for(peer, 0), [packs[4]]);
     }
 
     #[test]
     fn pressing_packs_take_no_place_in_a_lot_of_the_backlog() {
         let pack = |seq| PackId { seq, ..PackId::default() };
-        let (packs, mut sweeps) = (BTreeSet::from_iter((0..100).map(pack)), Sweeps::default());
+        let (packs, mut scans) = (BTreeSet::from_iter((0..100).map(pack)), Scans::default());
         for &pack in &packs {
-            sweeps.set_pressing(pack, pack.seq % 40 != 30);
+            scans.set_pressing(pack, pack.seq % 40 != 30);
         }
         for _ in 0..2 {
-            assert_eq!(sweeps.backlog(NodeId(1), &packs, 3), [pack(30), pack(70)]);
+            assert_eq!(scans.backlog(NodeId(1), &packs, 3), [pack(30), pack(70)]);
         }
     }
 
     #[test]
     fn short_contacts_get_round_to_every_pack_of_a_backlog() {
         let packs: BTreeSet<_> = (0..10).map(|seq| PackId { seq, ..PackId::default() }).collect();
-        let mut sweeps = Sweeps::default();
-        let lots = [(); 4].map(|()| sweeps.backlog(NodeId(1), &packs, 3));
+        let mut scans = Scans::default();
+        let lots = [(); 4].map(|()| scans.backlog(NodeId(1), &packs, 3));
         assert!(lots.iter().all(|lot| lot.len() == 3));
         assert_eq!(lots.into_iter().flatten().collect::<BTreeSet<_>>(), packs);
     }

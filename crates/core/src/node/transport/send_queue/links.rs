@@ -15,8 +15,8 @@ const PATIENCE: u64 = 4;
 impl Transport {
     /// How long these bytes are left to another peer before `peer` is turned to.
     pub fn patience(&self, peer: NodeId, bytes: u64) -> Millis {
-        let Some(Peer { courier, .. }) = self.peers.get(&peer) else { return Millis::MAX };
-        let window = &courier.window;
+        let Some(Peer { send_queue, .. }) = self.peers.get(&peer) else { return Millis::MAX };
+        let window = &send_queue.window;
         // A pack can overtake a long queue, but should not be sent to one on that account.
         let bytes = bytes.saturating_add(window.queued_bytes().min(bytes.saturating_mul(2)));
         let sending = bytes.saturating_mul(SECOND) / window.bytes_per_s();
@@ -36,15 +36,15 @@ impl Links for Summary<'_> {
     }
 
     fn link(&self, peer: NodeId) -> Option<Link> {
-        let Peer { courier, since, .. } = self.transport.receiver(peer)?;
+        let Peer { send_queue, since, .. } = self.transport.receiver(peer)?;
         Some(Link {
-            bytes_per_s: courier.window.bytes_per_s(),
+            bytes_per_s: send_queue.window.bytes_per_s(),
             left: self.transport.contacts.links.likely_left(
                 peer,
                 self.cx.now - since,
                 self.cx.mission_time(),
             ),
-            queued_bytes: courier.window.queued_bytes(),
+            queued_bytes: send_queue.window.queued_bytes(),
         })
     }
 
@@ -68,6 +68,6 @@ impl Links for Summary<'_> {
             let is_awaited = to.iter().any(|&to| cell.awaited_by(to));
             (is_awaited && *due > Some(self.cx.mission_time())).then_some(stored.usage.bytes)
         };
-        self.transport.shipping.sweeps.pressing().filter_map(awaited_bytes).sum()
+        self.transport.shipping.scans.pressing().filter_map(awaited_bytes).sum()
     }
 }

@@ -1,11 +1,11 @@
 //! One session's outgoing packs: what the peer is known to have, and what is in line for it.
 
-mod dispatch;
+mod link_stats;
 mod links;
-mod lore;
 mod room;
-mod sweeps;
-mod waybills;
+mod scans;
+mod sending;
+mod transfer_records;
 mod weighing;
 mod window;
 
@@ -14,9 +14,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-pub use self::dispatch::Shipping;
-pub use self::lore::LinkLore;
+pub use self::link_stats::LinkStats;
 use self::room::PeerRoom;
+pub use self::sending::Shipping;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
 use crate::policy::Load;
@@ -33,14 +33,14 @@ const CACHED_MEMORY: Millis = 2 * HOUR;
 const LONGEST_PAUSE: Millis = 20 * MINUTE;
 
 #[derive(Debug, Default)]
-pub struct Courier {
+pub struct SendQueue {
     pub window: Window,
     stock: FxHashMap<PackId, Stock>,
     /// Those that are unanswered, each with when it was made, and its packs with their ranks.
     offers: VecDeque<(Millis, Vec<(PackId, u64)>)>,
     /// By rank. The policy is asked again when a pack's turn comes.
     queue: BTreeSet<(u64, PackId)>,
-    /// Packs to consider before the next dispatch.
+    /// Packs to consider before more are sent.
     pending: Vec<PackId>,
     /// The packs that the peer has put off, each with when it may be offered again.
     declined: Vec<(PackId, Millis)>,
@@ -50,7 +50,7 @@ pub struct Courier {
     cached: FxHashMap<PackId, Millis>,
     room: PeerRoom,
     /// Every pressing pack has been considered.
-    swept: bool,
+    scanned: bool,
     /// How many more of the other packs that may have to travel are to be.
     backlog: usize,
 }
@@ -72,7 +72,7 @@ fn longer_pause(pause: Millis) -> Millis {
     (2 * pause).clamp(SECOND, LONGEST_PAUSE)
 }
 
-impl Courier {
+impl SendQueue {
     pub fn expecting(bytes_per_s: u64) -> Self {
         Self { window: Window::expecting(bytes_per_s), ..Self::default() }
     }
@@ -134,11 +134,11 @@ impl Courier {
         self.stock.extend(self.declined.iter().map(|&(pack, _)| (pack, Stock::Declined)));
         self.pauses.retain(|pack, _| self.stock.contains_key(pack));
         self.room.forget();
-        self.swept = false;
+        self.scanned = false;
     }
 
-    pub fn sweep_again(&mut self) {
-        self.swept = false;
+    pub fn scan_again(&mut self) {
+        self.scanned = false;
     }
 
     /// Takes up again what the peer has put off, or has had no room for.
@@ -168,7 +168,7 @@ impl Courier {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.swept || !self.pending.is_empty() || self.wants_backlog() || self.can_consign()
+        !self.scanned || !self.pending.is_empty() || self.wants_backlog() || self.can_consign()
     }
 
     fn wants_backlog(&self) -> bool {
@@ -180,9 +180,9 @@ impl Courier {
         self.backlog = packs;
     }
 
-    /// How many packs of the backlog to consider now. A sweep always begins with some.
-    pub fn take_backlog(&mut self, sweeps: bool, most: usize) -> usize {
-        let packs = if sweeps || self.wants_backlog() { self.backlog.min(most) } else { 0 };
+    /// How many packs of the backlog to consider now. A scan always begins with some.
+    pub fn take_backlog(&mut self, scans: bool, most: usize) -> usize {
+        let packs = if scans || self.wants_backlog() { self.backlog.min(most) } else { 0 };
         self.backlog -= packs;
         packs
     }
@@ -193,11 +193,11 @@ impl Courier {
 
     /// The packs to consider, and whether every pressing one must be too.
     pub fn take_pending(&mut self) -> (Vec<PackId>, bool) {
-        let sweeps = !std::mem::replace(&mut self.swept, true);
-        if sweeps {
+        let scans = !std::mem::replace(&mut self.scanned, true);
+        if scans {
             self.queue.clear();
         }
-        (std::mem::take(&mut self.pending), sweeps)
+        (std::mem::take(&mut self.pending), scans)
     }
 
     /// Queues the ranked packs, but for those that the peer must first be asked about.
@@ -300,16 +300,16 @@ mod tests {
 
     #[test]
     fn a_pack_that_is_always_put_off_is_tried_ever_more_rarely() {
-        let (mut courier, pack, mut tries) = (Courier::expecting(1), PackId::default(), 0);
+        let (mut send_queue, pack, mut tries) = (SendQueue::expecting(1), PackId::default(), 0);
         for now in (0..2 * HOUR).step_by(100) {
             if now % (10 * MINUTE) == 0 {
-                courier.forget(now);
+                send_queue.forget(now);
             }
-            courier.retry_declined(now);
-            if courier.is_open(pack) {
+            send_queue.retry_declined(now);
+            if send_queue.is_open(pack) {
                 tries += 1;
-                courier.window.send(pack, 1, 0, 0, now);
-                courier.receipted(NodeId(1), pack, &Outcome::NotNow, now);
+                send_queue.window.send(pack, 1, 0, 0, now);
+                send_queue.receipted(NodeId(1), pack, &Outcome::NotNow, now);
             }
         }
         // Thirteen tries take the pause to its longest, in 34 minutes.

@@ -1,4 +1,4 @@
-//! Evidence for promise 5 by mail: what a node knew as it cut an edition, and what its reader knows.
+//! Evidence for promise 5 by mail: what a node knew as it cut a delta, and what its reader knows.
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
@@ -11,10 +11,10 @@ use super::World;
 use super::mail::Posted;
 use crate::network::LinkId;
 
-/// A thorough run looks at one edition of each pair in this time. Each look reads every token.
+/// A thorough run looks at one delta of each pair in this time. Each look reads every token.
 const THOROUGH_GAP: Millis = 2 * MINUTE;
 
-/// The editions that a process has cut for one correspondent.
+/// The deltas that a process has cut for one correspondent.
 #[derive(Default)]
 pub struct Watch {
     last: u64,
@@ -24,19 +24,19 @@ pub struct Watch {
 }
 
 impl World {
-    /// Call straight after the poll, while the ledger is as the step's editions found it.
-    pub(super) fn watch_editions(&mut self, id: NodeId, step: &Step) {
+    /// Call straight after the poll, while the ledger is as the step's deltas found it.
+    pub(super) fn watch_deltas(&mut self, id: NodeId, step: &Step) {
         let options = &self.setting.options;
         let gap = if options.thorough { THOROUGH_GAP } else { options.recheck };
         for effect in &step.effects {
             let &Effect::Mail(MailEffect::Post(to, _)) = effect else { continue };
             let (now, process) = (self.now(), self.process(id));
-            let (start, edition) = (process.start, process.node.edition_for(to));
-            let Watch { last, scope, next_look } = process.editions.entry(to).or_default();
-            if std::mem::replace(last, edition) == edition || edition == 0 {
+            let (start, delta) = (process.start, process.node.delta_for(to));
+            let Watch { last, scope, next_look } = process.deltas.entry(to).or_default();
+            if std::mem::replace(last, delta) == delta || delta == 0 {
                 continue;
             }
-            // A restarted reader can ask for less. It may then skip the earlier editions, so none of
+            // A restarted reader can ask for less. It may then skip the earlier deltas, so none of
             // those can stand for this one.
             let before = std::mem::replace(scope, process.node.scope_of(to));
             let is_narrower = before.iter().zip(&*scope).any(|(before, now)| before.exceeds(now));
@@ -46,7 +46,7 @@ impl World {
             *next_look = now + gap;
             if self.hosts[id].contacts.contains(&LinkId::between(id, to)) {
                 let tokens = self.process(id).node.tokens_for(to);
-                self.hosts[to].editions.insert((start, edition), tokens);
+                self.hosts[to].deltas.insert((start, delta), tokens);
             }
         }
     }
@@ -62,12 +62,12 @@ impl World {
         let was_caught_up = process.node.caught_up();
         read(self);
         let process = self.process(id);
-        let level = process.node.edition_of(writer);
+        let level = process.node.delta_of(writer);
         if process.node.caught_up() && !was_caught_up && !process.has_read_fresh_letter {
             let gap = Some("all that came after it, yet took itself to have caught up".into());
             self.observe(id, Evidence::Merged { writer: writer.node, gap });
         }
-        let merged = self.hosts[id].editions.extract_if((writer, 0)..=(writer, level), |_, _| true);
+        let merged = self.hosts[id].deltas.extract_if((writer, 0)..=(writer, level), |_, _| true);
         if let Some((_, theirs)) = merged.last() {
             let mine = self.process(id).node.tokens();
             self.observe(id, Evidence::merged(writer.node, &theirs, &mine));

@@ -19,9 +19,9 @@ const MOST_DIGESTS: usize = 32_768;
 type Listed = (ShardKey, u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Legacy {
-    /// A reader that has merged this edition of that start has it all.
-    pub edition: (StartId, u64),
+pub struct ResumePoint {
+    /// A reader that has merged this delta of that start has it all.
+    pub delta: (StartId, u64),
     /// The mission time at which it was drawn up.
     pub dated: Millis,
     /// The mean number of shards in a stretch.
@@ -36,8 +36,8 @@ fn stretches(shards: &[Listed], stride: u64) -> impl Iterator<Item = ([u8; 8], &
     stretches.map(|stretch| (digest_of(&stretch).to_le_bytes(), stretch))
 }
 
-impl Legacy {
-    pub fn of(ledger: &Ledger, edition: (StartId, u64), Mark(had): &Mark, dated: Millis) -> Self {
+impl ResumePoint {
+    pub fn of(ledger: &Ledger, delta: (StartId, u64), Mark(had): &Mark, dated: Millis) -> Self {
         let (all, changed) = (ledger.changed_since(0), ledger.changed_since(had.version));
         let was_had = |shard: &Listed| {
             had.scope.as_ref().is_none_or(|scope| scope.names(shard.0))
@@ -45,7 +45,7 @@ impl Legacy {
         };
         let stride = all.len().div_ceil(MOST_DIGESTS).max(1) as u64;
         let whole = stretches(&all, stride).filter(|(_, stretch)| stretch.iter().all(was_had));
-        Self { edition, dated, stride, stretches: whole.map(|(digest, _)| digest).collect() }
+        Self { delta, dated, stride, stretches: whole.map(|(digest, _)| digest).collect() }
     }
 
     /// About how many shards it stands for.

@@ -6,7 +6,7 @@ use crate::time::Millis;
 
 #[derive(Debug, Default)]
 pub struct PeerRoom {
-    /// The smallest pack that the peer has had no room for since the courier started over.
+    /// The smallest pack that the peer has had no room for since the send queue started over.
     refused: Option<u64>,
     /// The least room for raw data and for results that it has told of in that time.
     least: Option<[u64; 2]>,

@@ -61,7 +61,7 @@ pub fn next_revision(known: Option<u32>) -> u32 {
 
 /// The same for a value that any node may write. Counting in seconds of mission time also puts it
 /// above the earlier ones that this node has not heard of.
-pub fn dated_revision(known: Option<u32>, now: Millis) -> u32 {
+pub fn hybrid_timestamp(known: Option<u32>, now: Millis) -> u32 {
     next_revision(known).max((now / SECOND) as u32)
 }
 

@@ -25,7 +25,7 @@ pub type StepNumber = u64;
 
 /// `T` is the driver's form of whatever is held.
 #[derive(Debug)]
-pub struct Gate<T> {
+pub struct Barrier<T> {
     durable: StepNumber,
     /// The last step that a commit has taken up.
     begun: StepNumber,
@@ -46,7 +46,7 @@ pub struct Gate<T> {
     last_suspension: StepNumber,
 }
 
-impl<T> Default for Gate<T> {
+impl<T> Default for Barrier<T> {
     fn default() -> Self {
         Self {
             durable: 0,
@@ -63,7 +63,7 @@ impl<T> Default for Gate<T> {
     }
 }
 
-impl<T> Gate<T> {
+impl<T> Barrier<T> {
     /// Begins a step. Its effects and answers are then passed in their order. `now` may be on any
     /// clock, and [`Self::commit_at`] is on the same.
     pub fn step(&mut self, writes: &[Write], now: Millis) {
@@ -87,8 +87,8 @@ impl<T> Gate<T> {
                 | Record::Postmarks(_)
                 | Record::Gaps(_)
                 | Record::Bookmarks(..)
-                | Record::Legacy(..)
-                | Record::Headway(_)
+                | Record::ResumePoint(..)
+                | Record::SavedSweeps(_)
                 | Record::Tickets(_)
                 | Record::Waits(_)
                 | Record::Trend(_)
@@ -271,36 +271,41 @@ mod tests {
     }
 
     /// Tells whether it left at once.
-    fn send(gate: &mut Gate<&'static str>, to: u16, message: Message, tag: &'static str) -> bool {
-        gate.pass(Effect::Send(NodeId(to), message), |_| tag).is_some()
+    fn send(
+        barrier: &mut Barrier<&'static str>,
+        to: u16,
+        message: Message,
+        tag: &'static str,
+    ) -> bool {
+        barrier.pass(Effect::Send(NodeId(to), message), |_| tag).is_some()
     }
 
     #[test]
     fn a_message_waits_for_the_step_that_it_reveals_and_for_no_later_one() {
-        let mut gate = Gate::default();
-        gate.step(&writing(1), 0);
-        let first = gate.begin_commit();
-        gate.step(&writing(2), 0);
-        assert!(send(&mut gate, 1, facts(3), "old news"));
-        assert!(!send(&mut gate, 1, facts(1), "first"));
-        assert_eq!(gate.commit_at(), Some(LINGER), "nothing waits for the second step yet");
-        assert!(!send(&mut gate, 2, facts(2), "second"));
-        assert_eq!(gate.commit_at(), Some(0));
-        assert_eq!(Vec::from_iter(gate.release(first)), ["first"]);
-        assert!(!send(&mut gate, 3, facts(2), "again"));
-        let second = gate.begin_commit();
-        assert_eq!(Vec::from_iter(gate.release(second)), ["second", "again"]);
-        assert!(send(&mut gate, 2, facts(2), "durable"));
+        let mut barrier = Barrier::default();
+        barrier.step(&writing(1), 0);
+        let first = barrier.begin_commit();
+        barrier.step(&writing(2), 0);
+        assert!(send(&mut barrier, 1, facts(3), "old news"));
+        assert!(!send(&mut barrier, 1, facts(1), "first"));
+        assert_eq!(barrier.commit_at(), Some(LINGER), "nothing waits for the second step yet");
+        assert!(!send(&mut barrier, 2, facts(2), "second"));
+        assert_eq!(barrier.commit_at(), Some(0));
+        assert_eq!(Vec::from_iter(barrier.release(first)), ["first"]);
+        assert!(!send(&mut barrier, 3, facts(2), "again"));
+        let second = barrier.begin_commit();
+        assert_eq!(Vec::from_iter(barrier.release(second)), ["second", "again"]);
+        assert!(send(&mut barrier, 2, facts(2), "durable"));
     }
 
     #[test]
     fn a_peers_messages_keep_their_order_and_hold_up_no_other_peers() {
-        let mut gate = Gate::default();
-        gate.step(&writing(1), 0);
-        assert!(!send(&mut gate, 1, facts(1), "facts"));
-        assert!(!send(&mut gate, 1, Message::Clocks(Vec::new()), "clocks"));
-        assert!(send(&mut gate, 2, Message::Clocks(Vec::new()), "another peer's"));
-        assert_eq!(Vec::from_iter(gate.release(1)), ["facts", "clocks"]);
+        let mut barrier = Barrier::default();
+        barrier.step(&writing(1), 0);
+        assert!(!send(&mut barrier, 1, facts(1), "facts"));
+        assert!(!send(&mut barrier, 1, Message::Clocks(Vec::new()), "clocks"));
+        assert!(send(&mut barrier, 2, Message::Clocks(Vec::new()), "another peer's"));
+        assert_eq!(Vec::from_iter(barrier.release(1)), ["facts", "clocks"]);
     }
 
     #[test]
@@ -310,23 +315,23 @@ mod tests {
         let manifest = Arc::new(Manifest { id: stored, label, items: Vec::new() });
         let stored_outcome = || Outcome::Stored { cell: PackCell::default(), fetched: true };
         let receipt = |pack| Message::Receipt { pack, outcome: stored_outcome() };
-        let mut gate = Gate::default();
-        gate.step(&[Write::Put(Record::Pack(manifest))], 0);
-        assert!(send(&mut gate, 1, receipt(other), "other"));
-        assert!(!send(&mut gate, 1, receipt(stored), "stored"));
+        let mut barrier = Barrier::default();
+        barrier.step(&[Write::Put(Record::Pack(manifest))], 0);
+        assert!(send(&mut barrier, 1, receipt(other), "other"));
+        assert!(!send(&mut barrier, 1, receipt(stored), "stored"));
     }
 
     #[test]
     fn writes_linger_until_a_client_waits_for_them() {
-        let mut gate = Gate::default();
-        gate.step(&writing(1), 100);
-        assert_eq!(gate.pass(Effect::Notice(Notice::Flagged(task(1))), |_| "notice"), None);
-        assert_eq!(gate.commit_at(), Some(100 + LINGER));
-        gate.step(&[], 200);
-        assert_eq!(gate.pass_answer("answer"), None);
-        assert_eq!(gate.commit_at(), Some(200));
-        let step = gate.begin_commit();
-        assert_eq!(Vec::from_iter(gate.release(step)), ["notice", "answer"]);
-        assert_eq!((gate.commit_at(), gate.pass_answer("at once")), (None, Some("at once")));
+        let mut barrier = Barrier::default();
+        barrier.step(&writing(1), 100);
+        assert_eq!(barrier.pass(Effect::Notice(Notice::Flagged(task(1))), |_| "notice"), None);
+        assert_eq!(barrier.commit_at(), Some(100 + LINGER));
+        barrier.step(&[], 200);
+        assert_eq!(barrier.pass_answer("answer"), None);
+        assert_eq!(barrier.commit_at(), Some(200));
+        let step = barrier.begin_commit();
+        assert_eq!(Vec::from_iter(barrier.release(step)), ["notice", "answer"]);
+        assert_eq!((barrier.commit_at(), barrier.pass_answer("at once")), (None, Some("at once")));
     }
 }

@@ -24,7 +24,7 @@ const TURN_GAP: Millis = SECOND;
 
 /// Times are on the local clock.
 #[derive(Debug, Default)]
-pub struct Collapse {
+pub struct Compaction {
     /// The ledger's version at the last clearing. Before the first, it covers what the disk held, since
     /// a node that is switched off every night may never come to a second.
     pub quiet_version: u64,
@@ -37,37 +37,37 @@ pub struct Collapse {
 
 impl Node {
     pub(super) fn file_backlog_in_time(&mut self) {
-        if self.collapse.has_backlog && self.cx.is_due(self.collapse.next_clearing) {
-            self.collapse();
+        if self.compaction.has_backlog && self.cx.is_due(self.compaction.next_clearing) {
+            self.compact_state();
             self.deliver();
         }
     }
 
-    pub(super) fn collapse(&mut self) {
-        let (now, version) = (self.cx.now, self.collapse.quiet_version);
-        let clears = now >= self.collapse.next_clearing;
-        self.collapse.has_backlog &= !clears;
+    pub(super) fn compact_state(&mut self) {
+        let (now, version) = (self.cx.now, self.compaction.quiet_version);
+        let clears = now >= self.compaction.next_clearing;
+        self.compaction.has_backlog &= !clears;
         if clears && !self.plans_mut().file_old_work(version) {
-            (self.collapse.has_backlog, self.collapse.next_clearing) = (true, now + TURN_GAP);
-            return self.cx.wake_at(self.collapse.next_clearing);
+            (self.compaction.has_backlog, self.compaction.next_clearing) = (true, now + TURN_GAP);
+            return self.cx.wake_at(self.compaction.next_clearing);
         }
-        if clears || now >= self.collapse.next_doze {
-            self.collapse.next_doze = now + DOZE_GAP;
+        if clears || now >= self.compaction.next_doze {
+            self.compaction.next_doze = now + DOZE_GAP;
             self.plans_mut().forget_lookups();
             self.storage_mut().forget_lookups();
             self.plans_mut().review_stalls();
             self.plans_mut().doze_old_plans(clears);
         }
-        if now >= self.collapse.next_clocks {
-            self.collapse.next_clocks = now + CLOCKS_GAP;
+        if now >= self.compaction.next_clocks {
+            self.compaction.next_clocks = now + CLOCKS_GAP;
             let leased = self.lease_clocks();
             self.cx.clocks.forget_old(leased, now);
         }
         if !clears {
             return;
         }
-        self.collapse.next_clearing = now + self.cx.limits.filed_after / CLEARINGS_AN_AGE;
-        self.collapse.quiet_version = self.cx.ledger.version();
+        self.compaction.next_clearing = now + self.cx.limits.filed_after / CLEARINGS_AN_AGE;
+        self.compaction.quiet_version = self.cx.ledger.version();
         if self.cx.spec().role == Role::Rover && now > OLD {
             // Other nodes' results were only passing through.
             let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
