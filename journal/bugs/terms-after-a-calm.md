@@ -30,4 +30,4 @@ A lander's plan had its `start` 707 seconds before the calm's end. Once it was d
 
 The check was left as it is. To pass this seed, it would have to give a node the light time from the term's opening. That alone would also have passed 3001100542, so it
 needs a bound on the changes of term in a calm too. The seed fails or passes with small changes in its course, so it has no test. Any seed can fail so,
-if its message shows sound seats that only the far nodes lack.
+if its message shows sound seats that only the far nodes lack. But [terms that never settle](seeds-that-still-fail.md#two-sides-outbid-each-others-terms) give that message too.

@@ -1,0 +1,102 @@
+# Seeds that still fail
+
+**Open.** These seeds were traced after the code was frozen, so no fix and no workaround was tried. *Seen* means that a trace or the scenario shows it, and *read* that it follows only from the code.
+All fail at c2bec144, but for 3002100199, which was run only at 4d964518. `corvid swarm --seeds N --trace NODE` replays one. None of these failures is a wrong result, or a loss of data that was not released.
+
+| Cause | Seeds | Fault of | How long it lasts |
+| --- | --- | --- | --- |
+| A mark revives an outdated acknowledgment | 2002100629 | The product | The released data is gone |
+| A token goes to a destroyed node again and again | 2001201719 | The product | Days for each hand-over |
+| Two sides outbid each other's terms | 3001200376 | The product | No end in 21 hours |
+| Data stops two hops by letter from its node | 3001200250, 3001200369, 3001200495 | The product | No end in three to four days |
+| Witnesses restart faster than letters travel | 3001200334, 3002100123, 3001250057 | A stated limit of the product | While the restarts go on |
+| Every confirming run is lost | 3001200678 | A known issue of the product | Until a `retry` |
+| Released data rightly stays | 3002900103, 2001203414 | The check | |
+| A plan names a retired home | 3002100199, 3002100289, 3002150018 | The case | |
+
+Seed 3002100114 has [its own page](saved-by-a-letter-from-a-lost-disk.md). Seeds that only ran out of time were not traced.
+
+## A mark revives an outdated acknowledgment
+
+The audit says that rover-2 "deleted raw pack 3-11b35ec7a39a-7, and left it on no node". **Seen:**
+
+| Second | Event |
+| --- | --- |
+| 40,849 | Rover-2 takes copy token 514. Rover-5 has 513, and both landers have 512 |
+| 43,330 | Lander-2 rightly evicts its copy under the rovers' tokens |
+| 44,225 | A planner releases `raw/` on lander-1 |
+| 45,196 | Lander-1, which has taken token 640, deletes its copy. Four rovers follow |
+| 47,535 | Rover-2 evicts the last copy, and names the two landers as its keepers |
+
+**Read.** Lander-1 had not heard of the rovers' tokens, and marked the pack with itself and lander-2 as keepers. In `PackCell::join` a mark replaces all tokens, higher ones too, and an eviction retracts none.
+So rover-2 counted a token that ranked below its own, for a copy that had gone before the release.
+
+Both landers had stored the pack, as promise 2 asks, but the rule of ranks did not hold. A user sees released data go. The harm is that a pin which comes late finds no copy to rescue.
+
+**Likely fix.** Let a mark keep its tokens' numbers, so that a rover with a higher token rescues the pack. The numbers are zeroed so that neighbouring cells are equal, so this costs ledger space.
+
+## A token goes to a destroyed node again and again
+
+**Seen.** Rover-2 is destroyed at 226 s, before its first contact, and is never retired. The last four nodes have steady links and no letters. Lander-2 claims a lot of flaky tasks of 3 s at 256,844 s, 355,232 s and 552,006 s.
+Each time, tokens of tasks that need another run go to rover-2 within a minute. Rover-4 and lander-1, which are two hops away, run nothing. At the end, `wide/2/2/355` has one unsure result, rover-2 holds its token, and it waits for a confirmation.
+
+**Read.** The gaps match 3 s times 2^15 and 2^16. A claim's lease doubles with each epoch, up to 16 times, and these tokens were at epochs 16 to 18. `next_host` sorts overdue hosts last, but rules none out.
+Why it put rover-2 before the two living hosts was not found, nor what had raised the epochs so far.
+
+**Likely fix.** Hand no token to a node that was never heard of while another host is present. Double a lease only after a claim from a holder that may have been running the task. Until then, `retire` dead nodes.
+
+## Two sides outbid each other's terms
+
+**Seen.** Groups of three and four nodes are 1,440 s apart, and no fault comes after 17,071 s. The term's number rises by 78 between 19,084 s and the check at 93,300 s.
+Lander-2's side has four of the seven seats, and opens each of its terms at once. Whenever one of those reaches the other side, a higher proposal leaves there within a second. Several rounds are on their way at any time.
+
+**Read.** The far proposer's candidacy falls when a term that it did not name turns up. That term is open, so `attempts()` is back at 1, and `weigh_proposal` does not pause.
+Its next proposal stalls lander-2's side, which ends the stall with another term.
+
+Votes count only in the highest term, so acceptance can be delayed. The delay was not measured. The message is the same as that of [the check's own fault](terms-after-a-calm.md), and only the term numbers tell them apart.
+
+**Likely fix.** A proposer that loses to an opened term waits for a round trip before it proposes again. Until then, name witnesses on one side of the link.
+
+## Data stops two hops by letter from its node
+
+All three fleets have a `silence` of 3 hours and hops of 24 minutes, like that of [the unmet pin](pin-unmet-over-two-hops.md).
+
+**Seen in 3001200250.** An accepted result of lander-1 is for rover-1, five hops away, of which two are by letter. No node restarts, and all have room. In 72 hours the pack is never posted.
+The next rover takes it nine times, and drops it after some hours. Results of an earlier repeat arrived in 48 minutes. The pack's cell has `Lost` at revision 0 for both far nodes.
+
+**Read.** A lander writes that when it stows a pack, which it does once the nodes that await it are overdue. `as_result` also relays nothing towards a node that is unheard of for a `silence`.
+So living nodes seem to pass for absent, because their news is hours old. The ages were not printed.
+
+In 3001200495 a pinned dataset is on four nodes, each two such hops from the pin's node, and never reaches the rover between them. That is the unmet pin again.
+Seed 3001200369 is put here only for its message, its `silence` and its links.
+
+**Likely fix.** Add a route's usual age of news to each of these limits. Until then, keep the default `silence` in a fleet with letters.
+
+## Witnesses restart faster than letters travel
+
+**Seen.** In 3001200334 and 3002100123, six nodes each restart 22 to 46 times in the last 96 hours, in a fleet that is three or four hops of 24 minutes wide.
+In the first, every node says that a saved result waits for a term. In the second, the term's number has risen by over 200, and a task stays `failing`. Seed 3001250057 is put here only for its message, its links and its restarts.
+
+**Read.** This is what [restarts and letters](restarts-and-letters.md#terms) left: most members must outlive one round trip together. That rule keeps acceptance safe.
+
+**Likely fix.** Once a term does open, move the seats to nodes that stay up. Until then, name such nodes as witnesses.
+
+## Every confirming run is lost
+
+**Seen.** `free/0/20` has one unsure result. Its estimate is 519 s, but its later runs go on for hours, on nodes that restart every few hours. Nine are recorded as lost, and the witnesses give the task up after the automatic retry.
+
+This is [a correct task that fails](lost-task-reads-failed-and-then-finishes.md). The check excuses a task that was given up only if its kind is flaky.
+
+## Released data rightly stays
+
+`check_purged` goes by names. It objects if one pack with a name was deleted everywhere, and another pack with that name stays.
+
+- **3002900103.** After rot, rover-2 moved a sound dataset into a new pack. The old pack was deleted, and the new one rests on lander-1 and rovers (seen). Released raw data goes only once no rover is its keeper.
+  The fleet has one lander, but the check counts its relay as a second (read). It should leave relays out.
+- **2001203414.** Lander-2 took a pin at 21,639 s, met rover-2, and was rolled back to before the pin. Five seconds after meeting rover-2 again, it moved the dataset into a new pack (seen).
+  So the pin had come back, while the audit counts no pin whose node has lost its disk (read). The check should take a pin that may have survived as a hold.
+
+## A plan names a retired home
+
+The case names a `home`, destroys it, and submits the plan after the retirement. In 3002100289 those happen at 447,880 s, 449,090 s and 449,963 s. The node rightly refuses with "home: rover-4 is retired; name another node".
+The other two seeds give the same refusal. The case should expect it, or destroy a named home only after the submission.
