@@ -446,6 +446,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [seal-skips-readers-of-real-output](bugs/seal-skips-readers-of-real-output.md)
 - [Second copies crowd out new raw data (K1)](bugs/k1-second-copies-crowd-out-raw-data.md)
 - [second-withdrawal-ignored](bugs/second-withdrawal-ignored.md)
+- [Seeds that still fail](bugs/seeds-that-still-fail.md)
 - [seeking-stdout-now-fails](bugs/seeking-stdout-now-fails.md)
 - [shared-memory-hits-output-limit](bugs/shared-memory-hits-output-limit.md)
 - [short-gather-released-never-flagged](bugs/short-gather-released-never-flagged.md)
