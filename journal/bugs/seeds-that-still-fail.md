@@ -62,7 +62,7 @@ Votes count only in the highest term, so acceptance can be delayed. The delay wa
 All three fleets have a `silence` of 3 hours and hops of 24 minutes, like that of [the unmet pin](pin-unmet-over-two-hops.md).
 
 **Seen in 3001200250.** An accepted result of lander-1 is for rover-1, five hops away, of which two are by letter. No node restarts, and all have room. In 72 hours the pack is never posted.
-The next rover takes it nine times, and drops it after some hours. Results of an earlier repeat arrived in 48 minutes. The pack's cell has `Lost` at revision 0 for both far nodes.
+The next rover takes it ten times, and drops it after some hours. Results of an earlier repeat arrived in 48 minutes. The pack's cell has `Lost` at revision 0 for both far nodes.
 
 **Read.** A lander writes that when it stows a pack, which it does once the nodes that await it are overdue. `as_result` also relays nothing towards a node that is unheard of for a `silence`.
 So living nodes seem to pass for absent, because their news is hours old. The ages were not printed.
@@ -74,7 +74,7 @@ Seed 3001200369 is put here only for its message, its `silence` and its links.
 
 ## Witnesses restart faster than letters travel
 
-**Seen.** In 3001200334 and 3002100123, six nodes each restart 22 to 46 times in the last 96 hours, in a fleet that is three or four hops of 24 minutes wide.
+**Seen.** In 3001200334 and 3002100123, six nodes each restart 22 to 46 times in the last 96 hours, in a fleet that is three hops of 24 minutes wide.
 In the first, every node says that a saved result waits for a term. In the second, the term's number has risen by over 200, and a task stays `failing`. Seed 3001250057 is put here only for its message, its links and its restarts.
 
 **Read.** This is what [restarts and letters](restarts-and-letters.md#terms) left: most members must outlive one round trip together. That rule keeps acceptance safe.
