@@ -139,6 +139,7 @@ These are measurements and checks, with their methods.
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
 - [Flying the year](runs/flying-the-year.md)
+- [Old against new](runs/old-against-new.md)
 - [Past runs at scale](runs/past-runs-at-scale.md)
 - [Past runs for speed](runs/past-runs-for-speed.md)
 - [Past runs of the main job](runs/past-runs-of-the-main-job.md)
