@@ -249,6 +249,7 @@ class Figures:
         lines += [
             [f"`{p}`", *(cell(f"policy/{r}/*/{p}") for r in POLICY_REGIMES)]
             for p in POLICIES
+            if self.named(f"policy/*/{p}")
         ]
         return text(
             "These are the tasks on time under [each policy](rehearsing.md#other-policies), in the "
@@ -261,6 +262,7 @@ class Figures:
             [
                 f"`{row.part(1)}`",
                 row.part(2),
+                row.machine,
                 f"{row.figures['rehearsal']['time_scale']:g}",
                 self.of_bound([row]),
                 self.of_bound(self.twin(row)),
@@ -275,11 +277,12 @@ class Figures:
         )
         return text(
             "Here `corvid run` plays the same scenarios on 63 **real processes**, behind the link "
-            f"emulator, on {machines(rows)}. The tasks are stand-ins, and sizes are divided by "
+            "emulator. The tasks are stand-ins, and sizes are divided by "
             "1,000. At a time scale of 200, the minute of promise 5 lasts 0.3 seconds. The last "
-            "column counts the contacts in which a stall of the host excused a late agreement."
+            "column counts the contacts in which a stall of the host excused a late agreement. "
+            "A node also has a two-hundredth of its processor time, which is too little for the relay of `orbiter-only`."
         ) + table(
-            "Regime | Seed | Time scale | On time | Simulated | Largest rover and lander | Audit | "
+            "Regime | Seed | Host | Time scale | On time | Simulated | Largest rover and lander | Audit | "
             "Excused",
             lines,
         )

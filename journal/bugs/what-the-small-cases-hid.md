@@ -4,7 +4,8 @@ This goes on from [a backlog flows to room](../decisions/a-backlog-flows-to-room
 Seed 42 never ended. The aim is under 10,626 in each. All figures are simulated, one run each, but for the section on real nodes. **They are from cases that were tuned on.**
 
 With the rules of this page, the full run of seed 41 refused 8,109 items (0.23%), with a clean audit. On time fell to 90.9% of the ceiling, and 92.3% of raw data was saved by the end.
-Seed 42 had not ended after two hours.
+**Seed 42 misses the aim.** At 2093cfa0 it refused 19,993 items (0.56%), with a clean audit. It had 82.9% of the ceiling on time, and 89.8% of raw data saved by the end.
+The run takes two hours on three cores and 19 GB, and its refusals were not traced.
 
 ## The gap
 

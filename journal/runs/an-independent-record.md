@@ -125,6 +125,6 @@ The repository's tests were read and not run.
 | `scrub-never-reaches-later-packs` | The default `scrub` is 7 sols | `a_rover_that_restarts_four_times_in_a_pass_finds_rot_in_that_pass` | Yes, with `scrub = "6h"` |
 | `full-disk-cuts-accepted-output` | A task's files are in memory, where the script does not find them | `no_sure_output_is_cut_though_others_fill_the_disk_between_two_checks` | Yes, for the runner alone |
 | `program-swapped-mid-run` | The same | `a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind` | Yes |
-| `old-program-runs-as-new-version`, `half-copied-program-runs` | New kinds no longer restart a node | `a_start_trusts_neither_an_old_program_nor_half_of_the_new` | No. It reads a stopped node's setup, and runs no task |
-| `task-that-kills-its-node` | Files in memory. The adapted script also requires a death | `a_task_that_kills_its_only_host_fails_in_that_round` | No. It has one host, and no real process |
+| `old-program-runs-as-new-version`, `half-copied-program-runs` | New kinds no longer restart a node | `charters/rollouts.rs` | Yes. It was added because the first replacement ran no task |
+| `task-that-kills-its-node` | Files in memory. The adapted script also requires a death | `planner/faults.rs` | Yes. It was added because the first replacement had no real process |
 | `ion-range-changes` | A letter now saves the item over 1,200 light-seconds. The adapted script requires that to take 1,200 s. With the first range it would take 13 | `an_ion_contact_follows_its_ranges` | Yes |

@@ -99,4 +99,4 @@ The audit is clean, and none of 27,670 raw items is refused. The last row has on
 
 ## 63 nodes
 
-`gen --regime year --rovers 58 --groups 1 --grain 50` took 30 and 37 CPU seconds a sol in its first two months, so a year takes over six hours. It has not ended.
+`gen --regime year --rovers 58 --groups 1 --grain 50` took 30 and 37 CPU seconds a sol in its first two months, so a year takes over six hours. It was stopped after sol 120, with 35 and 37 seconds in months 3 and 4, and has no audit.

@@ -360,13 +360,3 @@ fn a_partial_pack_keeps_no_result_from_its_home() -> Outcome {
     audited(world);
     Ok(())
 }
-
-mod known_issues {
-    use corvid_sim::swarm::Case;
-
-    #[test]
-    #[should_panic(expected = "though pinned")]
-    fn a_pin_is_met_over_two_hops_by_letter() {
-        Case::new(3_002_700_015).run().unwrap();
-    }
-}

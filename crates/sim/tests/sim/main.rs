@@ -17,6 +17,7 @@ mod hauling;
 mod homes;
 mod keeping;
 mod kinds;
+mod known_issues;
 mod letters;
 mod many_plans;
 mod needs;

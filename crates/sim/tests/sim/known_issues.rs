@@ -1,0 +1,33 @@
+//! Swarm seeds that show open bugs. A change that shifts a seed's course may need another seed here.
+
+use corvid_sim::swarm::Case;
+
+#[test]
+#[should_panic(expected = "though pinned")]
+fn a_pin_is_met_over_two_hops_by_letter() {
+    Case::new(3_002_700_015).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a node that it is to be delivered to")]
+fn a_result_is_delivered_over_two_hops_by_letter() {
+    Case::new(3_001_200_250).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "deleted raw pack")]
+fn released_raw_data_is_deleted_only_on_current_acknowledgments() {
+    Case::new(2_002_100_629).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it waits for [Confirmation")]
+fn no_token_keeps_going_to_a_destroyed_node() {
+    Case::new(2_001_201_719).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "repair: after the calm")]
+fn the_two_sides_of_a_letter_link_settle_on_one_term() {
+    Case::new(3_001_200_376).run().unwrap();
+}
