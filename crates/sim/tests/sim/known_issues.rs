@@ -27,7 +27,7 @@ fn no_token_keeps_going_to_a_destroyed_node() {
 }
 
 #[test]
-#[should_panic(expected = "repair: after the calm")]
+#[should_panic(expected = "after the calm, plan 69116fdff9dbe128")]
 fn the_two_sides_of_a_letter_link_settle_on_one_term() {
     Case::new(3_001_200_376).run().unwrap();
 }
