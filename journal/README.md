@@ -145,6 +145,7 @@ These are measurements and checks, with their methods.
 - [Past runs of the main job](runs/past-runs-of-the-main-job.md)
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
+- [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
 - [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
 - [What delay a link can bear](runs/long-delays.md)
 - [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)

@@ -12,3 +12,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Rovers passed one copy token round in a circle while the landers were full. It was not traced | Seen in seed 3002000149, at 2093cfa0 |
 | After a bundle's data had been released, 89 MB of it [crossed a link needlessly](../decisions/large-bundles.md) | Seen once |
 | A few swarm cases [take over four minutes](the-slowest-seeds.md), and so have no verdict | Seen |
+| At 200 times the speed, the relay of `orbiter-only` cannot keep up on real processes | [Seen once](../runs/targets-of-0.5.0.md#on-real-processes) |
+| `nights-off` has 0.9 points fewer tasks on time than in 0.4.0. It was not traced | [Three seeds](../runs/targets-of-0.5.0.md#the-main-job) |
+| Two rovers had been in contact for 60 s, and one lacked a copy token, against promise 5. The fleet has rovers that sleep. It was not traced | Seed 2500250160, in under a second, at c2bec144 and 2093cfa0 |

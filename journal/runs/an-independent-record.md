@@ -6,10 +6,12 @@ The scripts are outside the repository.
 
 ## Results
 
-No record shows a loss of saved data or a wrong answer. One earlier bug [is only mostly mended](#a-wiped-lander-still-falls-short).
+No record shows a loss of saved data or a wrong answer. One earlier bug [was only mostly mended](#a-wiped-lander-fell-short) at first.
 
 | Check | Commit | Result |
 | --- | --- | --- |
+| Records, seeds 450577 to 450579, after the last fixes | c2bec144 | Clean: 75,012 calls and 4,250 accepted tasks, through 26 kills, 6 pauses and 24 losses. 7,454 letters were lost, and 7,348 repeated |
+| The upgrade, full landers, cut contacts, and the scripts of earlier bugs | c2bec144 | All pass, with the same 13 adapted. A second model had made two of those stricter. The wiped lander passed 12 of 12 |
 | Records, seeds 444399 to 444401 | ac72a997 | Clean: 68,212 calls and 3,870 accepted tasks, through 23 kills, 6 pauses and 19 losses. 5,383 letters were lost, and 5,254 repeated |
 | Records, seeds 8104, 8105 and 443389 to 443391 | 2093cfa0 | Clean |
 | Records, seeds 8101 to 8103 | A build of just before | No fault of the system, and [two of the harness](#alarms-that-were-the-harnesss) |
@@ -17,7 +19,9 @@ No record shows a loss of saved data or a wrong answer. One earlier bug [is only
 | Landers that fill up, and contacts that end in mid-message | Once on each of the last two | No dataset was short of copies, or lost |
 | 111 scripts of earlier bugs, their controls, and 34 cases | The last two | All pass, [13 of them adapted](#earlier-bugs-scripts), but for one that fails at times |
 
-### A wiped lander still falls short
+### A wiped lander fell short
+
+[Slack in the held room](../decisions/repair-before-a-first-save.md#slack) has since ended this.
 
 A full lander of 30 MB is wiped, and must get its 50 saved datasets back while rovers offer a backlog. In 9 of 30 runs at 2093cfa0, and 8 of 30 at ac72a997,
 one or two of them keep a single copy. The lander has then taken 18 new datasets, and is full. In the nine runs that were watched for 16 mission hours, none was repaired.
