@@ -16,5 +16,10 @@ If there are any, the store stays a copy until its next commit that moves bytes,
 **A backup of 0.5.0** has no time of birth in it. It counts as a copy if `commits` has changed since its last write, as after `tar`, `rsync -a` or `cp -a`. `so_is_a_copy_from_before_stores_noted_their_birth` failed before.
 A `chown` just before the upgrade thus costs one read of the whole store.
 
-**Open.** Only the scrub finds a hollow pack after a restore that writes over the old files, or one of 0.5.0 that keeps no times. The first leaves [the same traces as a chmod](chmod-makes-seal-wait.md), which some deployments run before every start.
-Each start of a lander would then take hours. `so_is_one_that_is_written_over_the_old_files` is expected to fail.
+**A restore over the old files** keeps their times of birth, and was first left open because `chmod` leaves [the same traces](chmod-makes-seal-wait.md) on `commits`. It does not on the packs' files: a hollow one was copied before
+its last write, so it cannot have that write's time. A clean stop now notes a digest of those times. A start reads every pack if anything else has changed the store's files since, unless that digest still holds.
+`commits` also notes when it was written, which shows a restore that keeps no times.
+
+`so_is_one_that_is_written_over_the_old_files` was an expected failure. `that_holds_whether_the_restore_keeps_times_or_skips_equal_files` tries three kinds of `cp`, and `a_change_of_modes_after_a_clean_stop_has_no_pack_read` the `chmod`.
+
+It costs one listing of the packs' files at a stop, and a read of the whole store after a `chmod -R` that follows a kill. A backup of 0.5.0 that is restored without its times has nothing to tell it by, and is left to the scrub.

@@ -14,7 +14,7 @@ use crate::backup::{self, OpenItem};
 use crate::book::Indexer;
 use crate::durable;
 use crate::error::{Error, Result};
-use crate::heap::Span;
+use crate::heap::{self, Span};
 use crate::reserve::Reserve;
 use crate::sent::{Found, SentFlaw, SentList};
 use crate::store::{Pack, Store};
@@ -277,6 +277,7 @@ impl Drop for Committer {
         if !self.poisoned {
             // After a failure the log stays, and the next start reads it.
             let _ = self.table.empty_log();
+            let _ = heap::stats(&self.store.0.heap.dir).and_then(|heap| self.tally.close(&heap));
         }
     }
 }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirEntry, File};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -75,9 +76,36 @@ pub fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:012}"))
 }
 
-/// The length of each file in a heap's directory, by its number. One whose length the disk will not
-/// give is endless, so its number stays taken and none of its bytes count as missing.
+/// A file's length, and its last times of writing and of any change, in seconds and nanoseconds.
+#[derive(Clone, Copy, Default)]
+pub struct Stat {
+    pub len: u64,
+    pub written: (i64, i64),
+    pub changed: (i64, i64),
+}
+
+impl From<&fs::Metadata> for Stat {
+    fn from(file: &fs::Metadata) -> Self {
+        Self {
+            len: file.len(),
+            written: (file.mtime(), file.mtime_nsec()),
+            changed: (file.ctime(), file.ctime_nsec()),
+        }
+    }
+}
+
+/// The length of each file in a heap's directory, by its number.
 pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
+    stats(dir).map(lengths)
+}
+
+pub fn lengths(files: BTreeMap<u64, Stat>) -> BTreeMap<u64, u64> {
+    files.into_iter().map(|(number, file)| (number, file.len)).collect()
+}
+
+/// Each file in a heap's directory, by its number. One whose length the disk will not
+/// give is endless, so its number stays taken and none of its bytes count as missing.
+pub fn stats(dir: &Path) -> Result<BTreeMap<u64, Stat>> {
     let entries = Mutex::new(fs::read_dir(dir).at(dir)?);
     let next_lot = || entries.lock().by_ref().take(FILES_A_LOT).collect::<io::Result<Vec<_>>>();
     let measure_from = |mut lot: Vec<DirEntry>| -> Result<Vec<_>> {
@@ -103,17 +131,19 @@ pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
     })
 }
 
-/// The number and length of a heap's file.
-fn measure(entry: &DirEntry) -> Result<Option<(u64, u64)>> {
+/// A heap's file, with its number.
+fn measure(entry: &DirEntry) -> Result<Option<(u64, Stat)>> {
     let Some(file) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
         return Ok(None);
     };
     match entry.metadata() {
         // An inspection can race with the node that owns the files.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) if is_unreadable(&error) => Ok(Some((file, ENDLESS))),
+        Err(error) if is_unreadable(&error) => {
+            Ok(Some((file, Stat { len: ENDLESS, ..Stat::default() })))
+        }
         Err(error) => Err(error).at(&entry.path()),
-        Ok(metadata) => Ok(Some((file, metadata.len()))),
+        Ok(metadata) => Ok(Some((file, Stat::from(&metadata)))),
     }
 }
 

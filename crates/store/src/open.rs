@@ -65,14 +65,12 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         _ => {}
     }
     directory::drop_spares(dir);
-    let is_copy = tally::is_copy(dir);
     let mut found = if database.exists() { Found::Sound } else { Found::Absent };
     let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
-    if is_copy {
-        reserve.spend_on(|| tally::mark_as_copy(dir))?;
-    }
     reserve.spend_on(|| directory::create(&heap_dir))?;
-    let files = heap::list(&heap_dir)?;
+    let stats = heap::stats(&heap_dir)?;
+    let is_copy = tally::is_copy(dir, &stats);
+    let files = heap::lengths(stats);
 
     let mut survey = Survey::begin(dir, owner.as_ref(), !files.is_empty())?;
     // Opening the database wipes out those signs, so a repair that is cut short needs another.
@@ -94,7 +92,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let upgrade = owner.as_ref().and_then(|_| Upgrade::begin(dir));
     if owner.is_none_or(|owner| owner.is_old) {
         // A store of this version must have a tally.
-        reserve.spend_on(|| Tally::set(dir, tally::read(dir).unwrap_or(0)))?;
+        reserve.spend_on(|| Tally::set(dir, tally::read(dir).unwrap_or(0), is_copy))?;
         directory::sync(dir)?;
         reserve.spend_on(|| directory::write_owner(dir, &options.owner))?;
     }
@@ -155,7 +153,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     }
     // This writes again the pages of any checkpoint that failed, before anyone hears what they hold.
     reserve.spend_on(|| table.checkpoint())?;
-    let mut tally = reserve.spend_on(|| Tally::set(dir, contents.commits))?;
+    let mut tally = reserve.spend_on(|| Tally::set(dir, contents.commits, is_copy))?;
     directory::sync(dir)?;
     damage.append(&mut survey.damage);
     let Restored { packs: salvaged, mut flawed, unread } = restored;

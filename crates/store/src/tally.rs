@@ -4,17 +4,29 @@
 //! does not claim the newest bytes. The database has the same count, and this one is raised only
 //! after a commit is durable. So no crash leaves it ahead, and if it is, commits were lost.
 //!
-//! The file also holds its own time of birth, which no copy of it shares.
+//! The rest of the file tells whether the store is a [copy](crate::copied). It has its own time of birth,
+//! which a restore into new files does not keep, and the time of its last write, after which a restore over
+//! the old files changes it. So does `chmod`. A clean stop therefore adds a digest of when each of the
+//! heap's files was last written, which `chmod` keeps, and which no file that was copied too early has.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use crate::directory::{self, TALLY};
 use crate::error::{At, Result};
+use crate::heap::Stat;
+use crate::table;
 
-const BIRTH_OFFSET: usize = 2 * size_of::<u64>();
+const BIRTH_OFFSET: usize = 16;
+const WRITTEN_OFFSET: usize = 32;
+const DIGEST_OFFSET: usize = 40;
+/// The coarsest file systems keep times in steps of this many seconds.
+const TIME_STEP_S: u64 = 2;
 
 /// The count and its complement.
 fn encode(commits: u64) -> Vec<u8> {
@@ -34,22 +46,25 @@ fn birth(file: &fs::Metadata) -> [u8; 16] {
     time.filter(|it| !it.is_zero()).map_or(file.ino().into(), |it| it.as_nanos()).to_le_bytes()
 }
 
-/// Whether the store is a copy of another, and has not been [adopted](Tally::adopt).
-pub fn is_copy(dir: &Path) -> bool {
-    let path = directory::small_file(dir, TALLY);
-    let (Ok(bytes), Ok(file)) = (fs::read(&path), path.metadata()) else { return false };
-    match bytes.get(BIRTH_OFFSET..) {
-        // Before format 1.7 none was noted. A copy that keeps its times has changed since its last write.
-        Some([]) => (file.ctime(), file.ctime_nsec()) > (file.mtime(), file.mtime_nsec()),
-        noted => noted.is_some_and(|noted| !noted.starts_with(&birth(&file))),
-    }
+fn digest(heap: &BTreeMap<u64, Stat>) -> u64 {
+    heap.iter().fold(1, |digest, (number, file)| {
+        xxh3_64_with_seed(&table::encode(&(number, file.len, file.written)), digest)
+    })
 }
 
-/// Keeps a copy known as one, whatever else is written to the file.
-pub fn mark_as_copy(dir: &Path) -> Result<()> {
+/// Whether the store may be a copy of another, and has not been [adopted](Tally::adopt).
+pub fn is_copy(dir: &Path, heap: &BTreeMap<u64, Stat>) -> bool {
     let path = directory::small_file(dir, TALLY);
-    let file = File::options().write(true).open(&path).at(&path)?;
-    file.write_all_at(&[0; 16], BIRTH_OFFSET as u64).at(&path)
+    let (Ok(bytes), Ok(file)) = (fs::read(&path), path.metadata()) else { return false };
+    // Before format 1.7 there was only the count.
+    let noted = |at| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+    let is_reborn = bytes.get(BIRTH_OFFSET..WRITTEN_OFFSET).is_some_and(|it| it != birth(&file));
+    let own = Stat::from(&file);
+    // A restore either sets the times of writing back or leaves its own, and may skip equal files.
+    let is_touched = own.changed > own.written
+        || noted(WRITTEN_OFFSET).is_some_and(|it| own.changed.0.abs_diff(it as i64) > TIME_STEP_S)
+        || heap.values().any(|it| it.changed > it.written.max(own.changed));
+    is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap))
 }
 
 pub struct Tally {
@@ -57,12 +72,13 @@ pub struct Tally {
     file: File,
     pub commits: u64,
     is_synced: bool,
-    is_adopted: bool,
+    birth: [u8; 16],
+    is_copy: bool,
 }
 
 impl Tally {
     /// Sets the count durably, but for the file's name.
-    pub fn set(dir: &Path, commits: u64) -> Result<Self> {
+    pub fn set(dir: &Path, commits: u64, is_copy: bool) -> Result<Self> {
         let path = directory::small_file(dir, TALLY);
         if read(dir).is_none() {
             // A write to a sector that cannot be read would fail too.
@@ -70,31 +86,36 @@ impl Tally {
         }
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        let mut tally = Self { path, file, commits, is_synced: false, is_adopted: false };
-        tally.write_count(commits)?;
+        let birth = birth(&file.metadata().at(&path)?);
+        let mut tally = Self { path, file, commits, is_synced: false, birth, is_copy };
+        tally.write_all(0)?;
         tally.sync()?;
         Ok(tally)
     }
 
     /// Ends a store's being a copy.
     pub fn adopt(&mut self) -> Result<()> {
-        if !self.is_adopted {
-            let birth = birth(&self.file.metadata().at(&self.path)?);
-            self.file.write_all_at(&birth, BIRTH_OFFSET as u64).at(&self.path)?;
-            self.is_adopted = true;
-        }
-        Ok(())
+        if self.is_copy { self.write(self.commits) } else { Ok(()) }
     }
 
     /// This adopts the store too, since a node that commits has been told what its start found.
     pub fn write(&mut self, commits: u64) -> Result<()> {
-        self.write_count(commits)?;
-        self.adopt()
+        (self.commits, self.is_copy) = (commits, false);
+        self.write_all(0)
     }
 
-    fn write_count(&mut self, commits: u64) -> Result<()> {
-        (self.commits, self.is_synced) = (commits, false);
-        self.file.write_all_at(&encode(commits), 0).at(&self.path)
+    /// Notes the heap as a clean stop leaves it.
+    pub fn close(&mut self, heap: &BTreeMap<u64, Stat>) -> Result<()> {
+        self.write_all(digest(heap))
+    }
+
+    fn write_all(&mut self, digest: u64) -> Result<()> {
+        let mut bytes = encode(self.commits);
+        bytes.extend(if self.is_copy { [0; 16] } else { self.birth });
+        bytes.extend(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().to_le_bytes());
+        bytes.extend(digest.to_le_bytes());
+        self.is_synced = false;
+        self.file.write_all_at(&bytes, 0).at(&self.path)
     }
 
     pub fn sync(&mut self) -> Result<()> {

@@ -262,9 +262,42 @@ fn so_is_a_copy_from_before_stores_noted_their_birth() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for the original")]
 fn so_is_one_that_is_written_over_the_old_files() {
     assert_eq!(flaws_after_a_restore_of(32), 1, "it passes for the original");
+}
+
+/// What a start finds after this command, if `backup` had a pack's bytes before they were whole.
+fn flaws_after(command: &str) -> usize {
+    let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[KB]));
+    let run = |command: &str| {
+        // Files that change within one tick of the kernel's clock have the same times.
+        let script = format!("sleep 0.02 && {command} && sleep 0.02");
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", &script]).current_dir(&dir).status().unwrap().success());
+    };
+    let [data, backup] = ["data", "backup"].map(|name| dir.path().join(name));
+    Disk::open(&data).put(&pack);
+    run("cp -a data backup");
+    flip_bit(&backup, &pack, 0);
+    run(command);
+    Disk::open(&data).damage.len()
+}
+
+#[test]
+fn that_holds_whether_the_restore_keeps_times_or_skips_equal_files() {
+    for restore in
+        ["cp -a backup/. data", "sleep 3 && cp -r backup/. data", "cp -a backup/bytes data"]
+    {
+        assert_eq!(flaws_after(restore), 1, "{restore}");
+    }
+}
+
+#[test]
+fn a_change_of_modes_after_a_clean_stop_has_no_pack_read() {
+    // Rot changes no time of writing.
+    let rot = "for it in $(ls data/bytes); do touch -r data/bytes/$it backup/bytes/$it; done \
+        && cp -a backup/bytes data";
+    assert_eq!(flaws_after(&format!("{rot} && chmod -R g+r data")), 0);
 }
 
 /// A link to itself stands for a file of another owner, which root could open.
