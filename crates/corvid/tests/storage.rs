@@ -375,10 +375,14 @@ async fn use_up_inodes(fleet: &LocalFleet) -> (Tmpfs, Client) {
     for lander in ["lander-1", "lander-2"] {
         until_it_has(fleet.node(lander), &old, 2 * MB).await;
     }
+    take_inodes(&tmpfs);
+    (tmpfs, client)
+}
+
+fn take_inodes(tmpfs: &Tmpfs) {
     for k in 0..2000 {
         drop(std::fs::File::create(tmpfs.filler().with_extension(k.to_string())));
     }
-    (tmpfs, client)
 }
 
 #[tokio::test]
@@ -402,6 +406,44 @@ async fn spare_copies_give_up_their_inodes_for_a_peers_data_too() {
     fleet.node("lander-2").kill();
     let new = names("new", 1);
     put(&fleet.node("lander-1").client().await.unwrap(), &new[0], 2 * MB).await.unwrap();
+    until_it_has(fleet.node("rover"), &new, 2 * MB).await;
+}
+
+#[tokio::test]
+async fn so_they_do_for_data_that_comes_by_letter() {
+    if !in_own_namespace() {
+        return;
+    }
+    let Basin { fleet, _dir: dir } = basin("1 GB", 2, quick()).await;
+    for (name, peer) in [("rover", "lander-1"), ("lander-1", "rover")] {
+        let [inbox, outbox] = [name, peer].map(|it| dir.path().join(format!("to-{it}")));
+        [&inbox, &outbox].into_iter().try_for_each(std::fs::create_dir_all).unwrap();
+        let (node, path) = (fleet.node(name), fleet.node(name).dir().join("node.toml"));
+        let route = format!("[mail.peers.{peer}]\ninbox = {inbox:?}\noutbox = {outbox:?}\n");
+        node.kill();
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &route).unwrap();
+        node.start().await.unwrap();
+    }
+    let _full = use_up_inodes(&fleet).await;
+    fleet.isolate("lander-1");
+    let new = names("new", 1);
+    put(&fleet.node("lander-1").client().await.unwrap(), &new[0], 2 * MB).await.unwrap();
+    until_it_has(fleet.node("rover"), &new, 2 * MB).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_has_no_inode_to_free_keeps_no_data_from_another() {
+    if !in_own_namespace() {
+        return;
+    }
+    let Basin { fleet, _dir } = basin("1 GB", 2, quick()).await;
+    let full = fleet.node("lander-1");
+    full.wipe().unwrap();
+    let tmpfs = Tmpfs::mount_with(&full.settings().data, "size=96m,nr_inodes=1k");
+    full.start().await.unwrap();
+    take_inodes(&tmpfs);
+    let new = names("new", 1);
+    put(&fleet.node("lander-2").client().await.unwrap(), &new[0], 2 * MB).await.unwrap();
     until_it_has(fleet.node("rover"), &new, 2 * MB).await;
 }
 

@@ -44,12 +44,18 @@ impl Handle {
         true
     }
 
-    /// If the file system has no inode left, has the node free a file, and waits for that.
-    pub(crate) async fn clear_inodes(&self, arriving: Option<PackId>) {
+    /// If the file system has fewer inodes left than are `needed`, has the node free files, and waits for that.
+    pub(crate) async fn clear_inodes(&self, needed: u64, arriving: Option<PackId>) {
+        for free in 0..needed {
+            self.clear_inode_beyond(free, arriving).await;
+        }
+    }
+
+    async fn clear_inode_beyond(&self, free: u64, arriving: Option<PackId>) {
         static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
         let lacks = || {
             rustix::fs::statvfs(&self.settings().data)
-                .is_ok_and(|it| it.f_files > 0 && it.f_favail == 0)
+                .is_ok_and(|it| it.f_files > 0 && it.f_favail <= free)
         };
         let _turn = ONE_AT_A_TIME.lock().await;
         if !lacks() {
@@ -87,7 +93,7 @@ impl Handle {
             if tries == 0 || !matches!(outcome, Err(Error::Full(_))) {
                 return (state, outcome);
             }
-            self.clear_inodes(None).await;
+            self.clear_inodes(1, None).await;
             if !self.clear_for(self.store().staged_bytes() + unwritten(&state)).await {
                 // A part of it may fit now.
                 tries = 1;

@@ -11,6 +11,9 @@ use tokio::task::JoinSet;
 
 use crate::handle::{Handle, on_disk};
 
+/// A pack's first piece takes a folder and a file.
+const INODES_A_PIECE: u64 = 2;
+
 pub enum Job {
     Keep(Piece, Vec<u8>),
     Assemble(Box<Incoming>),
@@ -26,6 +29,7 @@ pub async fn run(handle: Handle, mut spool: Spool, mut jobs: mpsc::UnboundedRece
         while syncing.try_join_next().is_some() {}
         match jobs.recv().await {
             Some(Job::Keep(Piece { pack, offset, length }, bytes)) => {
+                handle.clear_inodes(INODES_A_PIECE, Some(pack)).await;
                 let kept;
                 (kept, spool) =
                     on_disk(length, move || (spool.put(pack, offset, &bytes), spool)).await;

@@ -146,7 +146,7 @@ async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Inc
     if matches!(error, Error::Full(_)) {
         // The store takes no byte of a pack until there is room for all that remain.
         handle.tell(Event::Arriving(pack, 0));
-        handle.clear_inodes(Some(pack)).await;
+        handle.clear_inodes(1, Some(pack)).await;
     }
     let name = handle.fleet().node(peer).name.clone();
     match error {
