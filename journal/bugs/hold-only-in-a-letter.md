@@ -1,11 +1,14 @@
-# A pin that survives only in a letter stops no sweep
+# A pin that survives only in a letter stopped no sweep
 
-**Open.** The model check of [sweeps](../decisions/sweeps.md) found it. A node takes a pin, posts it, and loses its disk. Its next start signs both sweeps, the data goes, and then the letter comes. No fix was built.
+The model check of [sweeps](../decisions/sweeps.md) found it. A node takes a pin, posts it, and loses its disk. Its next start signs both sweeps, the data goes, and then the letter comes.
 
-**What no system could avoid (argued).** Take two histories that differ only in whether the lost disk had posted a pin. Until the letter comes, every node has the same state in both, and a carrier may hold it up for any time.
+**What no system could avoid.** Take two histories that differ only in whether the lost disk had posted a pin. Until the letter comes, every node has the same state in both, and a carrier may hold it up for any time.
 A keeper that ever deletes in the one deletes in the other.
 
-**What could be done.** A node that knows of a loss of its disk could withhold its signature for one `silence`. That would cover letters which are no later than that, and delay all deleting after such a loss.
-It was not built. A node with a new disk does not know that it ever wrote a letter, so every fleet would pay, and every seal after a loss would wait that long too.
+**Fix of the rest.** A node that has correspondents, and learns that it has lost its disk, passes other nodes' sweeps on unsigned for one `silence` of running time, over any restarts. It learns that from `keys/sent` beside an empty store,
+from any earlier start that a peer tells an empty store of, or from a reading of its clock that is over an hour later than its disk knows. Its own sweeps are not held up, so neither is its own seal.
 
-**Test.** `a_pin_that_survives_only_in_a_letter_stops_a_release` in crates/sim/tests/sim/letters.rs is expected to fail.
+**Tests.** `a_pin_that_survives_only_in_a_letter_stops_a_release` was an expected failure. It now covers a wipe and a restore, each with and without a further restart, and checks that unpinned data still goes.
+`so_does_one_after_a_restore_that_no_node_can_tell_from_a_restart` is expected to fail. A letter that is later than the `silence` is not covered either.
+
+**Cost.** For 48 hours after such a loss, by default, no other node's sweep ends. Released data then goes only for room, and a seal after a second loss, or the finding that a name is lost, waits that long.

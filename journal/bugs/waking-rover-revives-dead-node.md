@@ -15,5 +15,11 @@ I first tried on paper to tell a stale sender by how far its other clocks lag. E
 
 **Cost.** A beacon is about 5 bytes longer before compression. Old ones decode with no generation.
 
-**Not covered.** Starts from before this format are still ranked by age among themselves. If the sleeper alone has heard of a node's last start, the age of that news leaves out its sleep.
-Only wall clocks say how long that was, and none is trusted. The error is on the side of waiting, by at most the sleep. `news_that_only_a_sleeper_has_ages_while_it_is_off` is expected to fail.
+**If the sleeper alone had heard of the last start,** no other node could correct that age, so it left out the sleep. A start now reckons how long it was off: the lesser of what its wall clock says, and the most by which
+any clock on its disk proves to lag. A wrong wall clock alone ages nothing, and nor does a clock that lagged in the post. The estimate travels beside the bound, so no lease rests on it, and any later reading ends it.
+Until it has heard a peer's clocks, such a start tells only its own in a session, or peers would take the dead node to be back for a moment.
+
+`news_that_only_a_sleeper_has_ages_while_it_is_off` was an expected failure, and `a_wall_clock_that_jumps_over_a_restart_ages_no_news` guards the other side. A beacon with an estimate is up to 6 bytes longer.
+
+**Not covered.** Starts from before this format are still ranked by age among themselves. A sleeper whose wall clock also stood still has no second witness, and its news stays too young by the sleep.
+`so_it_does_if_the_sleepers_wall_clock_stood_still` is expected to fail.

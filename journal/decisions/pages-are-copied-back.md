@@ -25,7 +25,7 @@ five times what a lander of the reference fleet deletes. Where a rover has to ca
 
 - A second loss before the copying ends loses the rest, as with data. Nothing shows an operator how much is left to copy.
 - In a fleet of over 128 nodes, the question travels only among landers, archives and the rovers around the asker.
-- A page that is there counts as whole. A lander that evicted a cached pack before all its results were accepted, and later stands in, lacks those lines.
+- A page that is there counts as whole, unless it was [noted as partial](../bugs/partial-page-counts-as-whole.md).
 
 **Tests.** All three failed before: `raw_fingerprints_outlive_the_wipe_of_every_holder_in_turn`, `they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last` and
 `a_late_duplicate_is_compared_though_every_other_node_was_wiped_in_turn`.

@@ -66,7 +66,7 @@ pub enum Record {
     Running(Vec<TaskId>),
     /// The node has lately become a home of this plan, so a start announces its stowed results too.
     NewHome(PlanId),
-    /// The packs that had yet to move on at the last start, each with since when in mission time.
+    /// Up to disk format 1.6: the packs of [`Self::Waited`], each with since when in mission time.
     Waits(Vec<(PackId, Millis)>),
     /// Up to disk format 1.5: what was left of accepted results that were deleted here.
     Prints(PrintsKey, Prints),
@@ -116,6 +116,11 @@ pub enum Record {
     Stops(Vec<(TaskId, Millis)>),
     /// Of the packs that are partly posted to a correspondent.
     Rests(NodeId, Rests),
+    /// The pack's page may lack results that its scribes enter.
+    PartialPage(PackId),
+    Wariness(Wariness),
+    /// The last start's mission time, and how long each pack that had yet to move on had waited by then.
+    Waited(Millis, Vec<(PackId, Millis)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,6 +166,8 @@ pub enum RecordKey {
     Setbacks,
     Stops,
     Rests(NodeId),
+    PartialPage(PackId),
+    Wariness,
 }
 
 /// What the list of [sent](Record::Sent) packs says besides, by ids that no pack has.
@@ -196,6 +203,15 @@ impl Sign {
     pub fn is_any(pack: PackId) -> bool {
         pack >= Self::Original.of(pack.start)
     }
+}
+
+/// For how much more running time a node that has lost its disk allows for what it cannot know yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wariness {
+    /// For the packs that it had.
+    pub of_packs: Millis,
+    /// For the letters that it had posted.
+    pub of_letters: Millis,
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -272,13 +288,15 @@ impl Record {
                 RecordKey::Departed(*number)
             }
             Self::Page(pack, _) => RecordKey::Page(*pack),
+            Self::PartialPage(pack) => RecordKey::PartialPage(*pack),
+            Self::Wariness(_) => RecordKey::Wariness,
             Self::Sent(first, _) => RecordKey::Sent(*first),
             Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Stops(_) => RecordKey::Stops,
             Self::Spending(_) => RecordKey::Spending,
             Self::Postmarks(_) => RecordKey::Postmarks,
-            Self::Waits(_) => RecordKey::Waits,
+            Self::Waits(_) | Self::Waited(..) => RecordKey::Waits,
             Self::LastHeld(pack, _) => RecordKey::LastHeld(*pack),
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Rests(reader, _) => RecordKey::Rests(*reader),

@@ -57,7 +57,8 @@ pub fn records(
     let header = Header { name: def.name.clone(), witnesses, tasks, homes, ..Header::default() };
     let bytes = def.to_bytes();
     let part = ShardKey::Part(Definition::of(plan, &bytes), 0);
-    let beacon = |&(start, reading_s)| Beacon { start, generation: 1, reading_s, age_s: 60 };
+    let beacon =
+        |&(start, reading_s)| Beacon { start, generation: 1, reading_s, age_s: 60, shelved_s: 0 };
     let mut records = vec![
         Record::Shard(ShardKey::Header(plan), Shard::Header(Shared::new(header))),
         Record::Shard(part, Shard::Part(Shared::new(Part(bytes)))),

@@ -91,7 +91,7 @@ impl<T> Barrier<T> {
                 | Record::Rests(..)
                 | Record::SavedSweeps(_)
                 | Record::Tickets(_)
-                | Record::Waits(_)
+                | Record::Waited(..)
                 | Record::Trend(_)
                 | Record::ReleaseRank(..)
                 | Record::Running(_) => {}

@@ -5,6 +5,9 @@
 //!
 //! The same beacons tell when a node was last heard of. Their ages cannot say which of its starts is
 //! the latest, since they stand still on a disk or in a letter. So each start has a *generation*.
+//!
+//! An age also leaves out the time for which its bearer was off, and if no other node knows that start,
+//! none can correct it. So a beacon has an estimate of that time beside it, on which no lease rests.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +23,10 @@ use crate::time::{MINUTE, Millis, SECOND, SOL};
 pub const CLAIM_MARGIN: Millis = 5 * SECOND;
 /// The clock of a start that has been followed by another is dropped once it is unheard of for this long.
 const KEPT_FOR: Millis = 2 * SOL;
+/// The time for which a node was off is reckoned in steps of at least this.
+const LEAST_STOP: Millis = 30 * MINUTE;
+/// A running node stores its clocks more often than this.
+const STORED_WITHIN_S: u32 = 3600;
 
 /// The end of a right to run, as a reading of its writer's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,26 +46,39 @@ pub struct Beacon {
     pub reading_s: u32,
     /// At least this long has passed on that clock since.
     pub age_s: u32,
+    /// About this much more has passed while the news lay on the disks of nodes that were off.
+    pub shelved_s: u32,
 }
 
-/// Up to disk format 1.6 there was no generation, which is the high half of the second field.
+/// Up to disk format 1.6 there was no generation, which is the high half of the second field. That of
+/// the third is `shelved_s`.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Beacon")]
 struct Encoded {
     start: StartId,
     reading_s: u64,
-    age_s: u32,
+    age_s: u64,
 }
 
 impl From<Beacon> for Encoded {
-    fn from(Beacon { start, generation, reading_s, age_s }: Beacon) -> Self {
-        Self { start, reading_s: u64::from(generation) << 32 | u64::from(reading_s), age_s }
+    fn from(Beacon { start, generation, reading_s, age_s, shelved_s }: Beacon) -> Self {
+        let halves = |high, low| u64::from(high) << 32 | u64::from(low);
+        Self { start, reading_s: halves(generation, reading_s), age_s: halves(shelved_s, age_s) }
     }
 }
 
 impl From<Encoded> for Beacon {
     fn from(Encoded { start, reading_s, age_s }: Encoded) -> Self {
-        Self { start, generation: (reading_s >> 32) as u32, reading_s: reading_s as u32, age_s }
+        let [(generation, reading_s), (shelved_s, age_s)] =
+            [reading_s, age_s].map(|it| ((it >> 32) as u32, it as u32));
+        Self { start, generation, reading_s, age_s, shelved_s }
+    }
+}
+
+impl Beacon {
+    /// What the clock is likely to read by now.
+    pub fn likely_s(&self) -> u64 {
+        [self.reading_s, self.age_s, self.shelved_s].map(u64::from).iter().sum()
     }
 }
 
@@ -69,6 +89,8 @@ struct Clock {
     /// The clock read at least `bound` when the local clock read `at`.
     bound: Millis,
     at: Millis,
+    /// It is likely to have been this far past the bound.
+    shelved: Millis,
 }
 
 impl Clock {
@@ -76,6 +98,16 @@ impl Clock {
     fn is_news(&self) -> bool {
         self.generation > 0 || self.reading > 0
     }
+}
+
+/// How long this node was off before this start. No wall clock is trusted alone, so that is the lesser of
+/// what its own says, and the most by which a clock on its disk has proved to lag.
+#[derive(Clone, Debug, Default)]
+struct Stop {
+    by_wall: Millis,
+    /// `None` until another node has told of any clock.
+    proved: Option<Millis>,
+    on_disk: BTreeMap<StartId, Beacon>,
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +123,9 @@ pub struct Clocks {
     passed: BTreeMap<StartId, Millis>,
     /// At least this long before this start, its node had another.
     lived_before: Millis,
+    stop: Stop,
+    /// When the last start stored its clocks.
+    stored: Option<Beacon>,
 }
 
 impl Clocks {
@@ -103,6 +138,8 @@ impl Clocks {
             leased: BTreeSet::new(),
             passed: BTreeMap::new(),
             lived_before: 0,
+            stop: Stop::default(),
+            stored: None,
         }
     }
 
@@ -119,6 +156,10 @@ impl Clocks {
 
     fn bound_of(&self, clock: &Clock, now: Millis) -> Millis {
         clock.bound + self.at_least(now - clock.at)
+    }
+
+    fn age_of(&self, clock: &Clock, now: Millis) -> Millis {
+        self.bound_of(clock, now) + clock.shelved - clock.reading
     }
 
     pub fn bound(&self, start: StartId, now: Millis) -> Millis {
@@ -144,7 +185,7 @@ impl Clocks {
         if let Some(&passed) = self.passed.get(&start) {
             self.leased.insert(start);
             let age_s = (passed / SECOND).try_into().unwrap_or(u32::MAX);
-            self.hear(Beacon { start, generation: 0, reading_s: 0, age_s }, now);
+            self.merge(Beacon { start, generation: 0, reading_s: 0, age_s, shelved_s: 0 }, now);
         }
     }
 
@@ -152,7 +193,56 @@ impl Clocks {
         start == self.me || self.others.contains_key(&start)
     }
 
+    /// Takes the [beacons](Self::beacons) that the last start stored.
+    pub fn recall(&mut self, beacons: &[Beacon]) {
+        if let [own, others @ ..] = beacons {
+            self.stored = Some(*own);
+            let minutes = self.generation.saturating_sub(own.generation.saturating_add(1));
+            let by_wall = (Millis::from(minutes) * MINUTE).saturating_sub(own.likely_s() * SECOND);
+            if own.generation > 0 && by_wall >= LEAST_STOP {
+                let on_disk = others.iter().map(|it| (it.start, *it)).collect();
+                self.stop = Stop { by_wall, proved: None, on_disk };
+            }
+        }
+        for &beacon in beacons {
+            self.merge(beacon, 0);
+        }
+    }
+
+    /// The least time that the last start on this disk ran for.
+    pub fn last_uptime(&self) -> Millis {
+        self.stored.map_or(0, |it| it.likely_s() * SECOND)
+    }
+
+    /// Whether this beacon of an earlier start shows that the node ran on after its disk was copied.
+    pub fn outdates_disk(&self, beacon: Beacon) -> bool {
+        self.stored.is_some_and(|stored| match beacon.start == stored.start {
+            true => beacon.reading_s.saturating_sub(stored.reading_s) > STORED_WITHIN_S,
+            false => beacon.generation > stored.generation && beacon.reading_s > STORED_WITHIN_S,
+        })
+    }
+
+    /// Whether its news may be far older than it says. The first word from another node ends that.
+    pub fn is_undated(&self) -> bool {
+        self.stop.by_wall > 0 && self.stop.proved.is_none()
+    }
+
     pub fn hear(&mut self, beacon: Beacon, now: Millis) {
+        self.merge(beacon, now);
+        let proved = *self.stop.proved.get_or_insert(0);
+        let Some(old) = self.stop.on_disk.get(&beacon.start) else { return };
+        let lag = (beacon.likely_s().saturating_sub(old.likely_s()) * SECOND).saturating_sub(now);
+        let stop = lag.min(self.stop.by_wall);
+        if stop >= proved + LEAST_STOP {
+            self.stop.proved = Some(stop);
+            let more_s = ((stop + self.at_least(now)) / SECOND) as u32;
+            for old in self.stop.on_disk.clone().into_values() {
+                self.merge(Beacon { shelved_s: old.shelved_s.saturating_add(more_s), ..old }, now);
+            }
+        }
+    }
+
+    fn merge(&mut self, beacon: Beacon, now: Millis) {
         if beacon.start == self.me {
             return;
         }
@@ -162,11 +252,16 @@ impl Clocks {
             self.lived_before = self.lived_before.max(bound.saturating_sub(now));
             self.generation = self.generation.max(beacon.generation.saturating_add(1));
         }
-        let fresher = bound >= self.bound(beacon.start, now);
+        let known = self.bound(beacon.start, now);
         let clock = self.others.entry(beacon.start).or_default();
+        // An estimate goes with its reading, so that later news ends a wrong one.
+        let (_, likely) =
+            (reading, beacon.likely_s() * SECOND).max((clock.reading, known + clock.shelved));
+        let shelved = likely.saturating_sub(bound.max(known));
+        clock.shelved = if shelved < LEAST_STOP / 2 { 0 } else { shelved };
         clock.generation = clock.generation.max(beacon.generation);
         clock.reading = clock.reading.max(reading);
-        if fresher {
+        if bound >= known {
             (clock.bound, clock.at) = (bound, now);
         }
     }
@@ -213,6 +308,7 @@ impl Clocks {
             generation: self.generation,
             reading_s: (now / SECOND) as u32,
             age_s: 0,
+            shelved_s: 0,
         };
         let mut is_spent = self.test_of_spent(now);
         let live = self.others.iter().filter(move |&(&start, it)| !is_spent(start, it));
@@ -221,6 +317,7 @@ impl Clocks {
             generation: clock.generation,
             reading_s: (clock.reading / SECOND) as u32,
             age_s: ((self.bound_of(clock, now) - clock.reading) / SECOND) as u32,
+            shelved_s: (clock.shelved / SECOND) as u32,
         });
         [own].into_iter().chain(others)
     }
@@ -237,9 +334,7 @@ impl Clocks {
             return Some((self.me, 0));
         }
         self.heard_starts(node)
-            .map(|(&start, it)| {
-                (Reverse(it.generation), self.bound_of(it, now) - it.reading, start)
-            })
+            .map(|(&start, it)| (Reverse(it.generation), self.age_of(it, now), start))
             .min()
             .map(|(_, age, start)| (start, age))
     }

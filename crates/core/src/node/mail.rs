@@ -74,7 +74,7 @@ impl Node {
                     let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, from, message);
                     self.transport_mut().enclose(from, answers.into_iter().map(Message::Sync));
                 }
-                message => self.read_consignment(from, message),
+                message => self.read_consignment(writer, message),
             }
             self.settle();
         }
@@ -82,7 +82,7 @@ impl Node {
             self.transport_mut().hear_bulletin(&letter, bulletin);
         }
         for message in letter.consignments.iter().flat_map(|(_, bytes)| Message::decode(&bytes.0)) {
-            self.read_consignment(from, message);
+            self.read_consignment(writer, message);
             self.settle();
         }
         for (piece, bytes) in letter.pieces {
@@ -90,7 +90,8 @@ impl Node {
         }
     }
 
-    fn read_consignment(&mut self, peer: NodeId, message: Message) {
+    fn read_consignment(&mut self, writer: StartId, message: Message) {
+        let peer = writer.node;
         let (pack, manifest) = match &message {
             Message::Consign { manifest, .. } => {
                 (manifest.pack(), Some(manifest.clone().into_manifest()))
@@ -103,6 +104,7 @@ impl Node {
         {
             self.transport_mut().hear_of_holders(pack, peer, &holders);
             let source = Source { peer, custody, repair, rank, by_letter: true };
+            self.storage_mut().doubt_overtaken_token(writer, pack, &cell);
             let refusal = self.storage_mut().consigned_by_letter(source, pack, manifest, cell);
             self.transport_mut().note_consigned(peer, pack, refusal);
         }

@@ -21,7 +21,7 @@ impl Node {
         self.load_volumes(&mut records);
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
-        let (mut taken_over, mut waits) = (Vec::new(), Vec::new());
+        let (mut taken_over, mut waits) = (Vec::new(), Default::default());
         let mut old_names = Vec::new();
         for record in records {
             match record {
@@ -33,11 +33,9 @@ impl Node {
                 Record::Shard(key, shard) => self.cx.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
-                Record::Clocks(beacons) => {
-                    for b in &beacons {
-                        self.cx.clocks.hear(*b, 0);
-                    }
-                }
+                Record::Clocks(beacons) => self.cx.clocks.recall(&beacons),
+                Record::Wariness(left) => self.cx.new_disk.resume(left),
+                Record::PartialPage(pack) => self.names_mut().load_partial_page(pack),
                 Record::Postmarks(all) => self.cx.load_postmarks(all),
                 Record::Page(pack, page) => self.cx.book.load(pack, page),
                 Record::Sent(first, count) => self.names_mut().load_sent(first, count),
@@ -55,7 +53,8 @@ impl Node {
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
                 Record::NewHome(plan) => taken_over.push(plan),
-                Record::Waits(earlier) => waits = earlier,
+                Record::Waits(old) => waits = self.storage_mut().waits_since(old),
+                Record::Waited(then, earlier) => waits = (then, earlier),
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::LastHeld(pack, rank) => self.storage_mut().load_last_held(pack, rank),
                 Record::Setbacks(all) => self.storage.resume_setbacks(all),
@@ -84,6 +83,7 @@ impl Node {
             }
         }
         self.cx.recall_time();
+        self.cx.new_disk.began_empty = is_empty;
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();

@@ -76,8 +76,14 @@ impl Node {
             }
             Message::Clocks(beacons) => {
                 self.transport_mut().note_readings(from, &beacons);
+                let was_undated = self.cx.clocks.is_undated();
                 if self.cx.hear_beacons(&beacons) {
                     self.review_absences();
+                }
+                if was_undated {
+                    for peer in Vec::from_iter(self.transport.peers().keys().copied()) {
+                        self.transport_mut().send_clocks(peer);
+                    }
                 }
             }
             Message::Sync(message) => self.receive_sync(from, message),

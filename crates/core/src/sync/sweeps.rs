@@ -8,6 +8,9 @@
 //! A fact can still fall behind, if its node hands it to one that has already signed, and then
 //! loses its disk. A [`Ticket`] therefore takes two sweeps, one after the other.
 //!
+//! It can also be in a letter from a disk that is lost. So the node that wrote it passes sweeps on
+//! unsigned for a while.
+//!
 //! Each signer also says how many nodes its fleet file has. So a sweep waits for a node that was added,
 //! even if the one that began it has yet to take that file up.
 //!
@@ -144,6 +147,11 @@ pub struct Sweeps {
     under_way: Option<(u32, StartId)>,
     #[serde(skip)]
     is_unsaved: bool,
+    #[serde(skip)]
+    withholds_signature: bool,
+    /// Whether some that it knows may lack its signature.
+    #[serde(skip)]
+    owes_signature: bool,
 }
 
 impl Sweeps {
@@ -155,6 +163,8 @@ impl Sweeps {
             wanted: 0,
             under_way: None,
             is_unsaved: false,
+            withholds_signature: false,
+            owes_signature: false,
         }
     }
 
@@ -163,7 +173,7 @@ impl Sweeps {
         SavedSweeps { known, ended, wanted, under_way }: SavedSweeps,
     ) -> Self {
         let known = SweepSet(known.into_iter().map(|sweep| (sweep.by.node, sweep)).collect());
-        Self { me, known, ended, wanted, under_way, is_unsaved: false }
+        Self { known, ended, wanted, under_way, owes_signature: true, ..Self::new(me) }
     }
 
     pub fn saved_sweeps(&self) -> SavedSweeps {
@@ -201,13 +211,25 @@ impl Sweeps {
         &self.known
     }
 
+    pub fn withhold_signature(&mut self, withholds: bool) {
+        self.withholds_signature = withholds;
+        self.owes_signature |= withholds;
+    }
+
     /// Signs what a peer knew, as one of so many `nodes`, and tells whether that was news. This node must
     /// have all that the peer had then, and have acted on it. How it came by either does not matter.
     pub fn sign(&mut self, heard: SweepSet, nodes: usize) -> bool {
-        let mut is_news = false;
-        for mut sweep in heard.0.into_values() {
-            sweep.signed.nodes.insert(self.me.node.0..=self.me.node.0);
-            sweep.signed.among = sweep.signed.among.max(nodes.try_into().unwrap_or(u16::MAX));
+        let (me, mut is_news) = (self.me.node.0, false);
+        let mut heard = Vec::from_iter(heard.0.into_values());
+        if !self.withholds_signature && std::mem::take(&mut self.owes_signature) {
+            heard
+                .extend(self.known.0.values().filter(|it| !it.signed.nodes.contains(&me)).cloned());
+        }
+        for mut sweep in heard {
+            if !self.withholds_signature {
+                sweep.signed.nodes.insert(me..=me);
+                sweep.signed.among = sweep.signed.among.max(nodes.try_into().unwrap_or(u16::MAX));
+            }
             is_news |= self.known.join(&sweep);
         }
         self.is_unsaved |= is_news;

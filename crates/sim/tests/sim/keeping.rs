@@ -267,11 +267,21 @@ fn chain<const N: usize>(names: [&str; N]) -> (Simulation, [NodeId; N]) {
 
 #[test]
 fn data_drains_along_a_chain_of_rovers_that_restart_all_the_time() -> Outcome {
+    drain_over_restarts(0)
+}
+
+#[test]
+fn it_does_so_though_each_restart_sets_their_wall_clocks_back() -> Outcome {
+    drain_over_restarts(-90 * MINUTE as i64)
+}
+
+fn drain_over_restarts(by_ms: i64) -> Outcome {
     let (mut world, [rovers @ .., lander]) = chain(["rover-1", "rover-2", "rover-3", "lander-1"]);
     world.put_now(rovers[0], "raw/0", MB)?;
     for _ in 0..12 {
         world.run_for(90 * MINUTE)?;
         for &it in &rovers {
+            world.inject(it, FaultKind::ClockJump { by_ms });
             world.inject(it, FaultKind::Crash { lasting: MINUTE });
         }
     }

@@ -381,22 +381,74 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "the pinned data is gone")]
+    fn nor_does_one_that_comes_after_news_of_the_writers_next_start() -> Outcome {
+        let sky = Sky::default().row(
+            (0, 10 * MINUTE),
+            ["lander-1", "archive-1"],
+            [4_000_000, 0],
+            20 * HOUR,
+        );
+        let sky = sky.down(HOUR, HOUR + 10 * MINUTE).both(30 * HOUR, 40 * HOUR);
+        let lasting = MINUTE;
+        for fault in [FaultKind::Wipe { lasting }, FaultKind::Crash { lasting }] {
+            let mut world = sky.script().start();
+            let [mars, earth] = ends(&world);
+            world.put_now(mars, "raw/0", MB)?;
+            world.run_until(15 * MINUTE)?;
+            world.inject(mars, fault);
+            world.run_until(22 * HOUR)?;
+            assert!(has(&world, earth, "raw/0"));
+            assert!(
+                has(&world, mars, "raw/0") || !world.audit().was_saved("raw/0"),
+                "one disk has it"
+            );
+            world.run_until(40 * HOUR)?;
+            assert!(has(&world, mars, "raw/0") && world.audit().was_saved("raw/0"));
+            audited(world);
+        }
+        Ok(())
+    }
+
+    #[test]
     fn a_pin_that_survives_only_in_a_letter_stops_a_release() {
+        for restarts in [false, true] {
+            pin_in_the_post(FaultKind::Wipe { lasting: MINUTE }, restarts);
+            pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: 4 * HOUR }, restarts);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the pinned data is gone")]
+    fn so_does_one_after_a_restore_that_no_node_can_tell_from_a_restart() {
+        pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: HOUR }, false);
+    }
+
+    fn pin_in_the_post(loss: FaultKind, restarts: bool) {
         let sky = Sky::default().near("lander-1", "lander-2").both(0, 3 * HOUR);
         let sky =
             sky.row((4 * HOUR, 5 * HOUR), ["archive-1", "lander-2"], [1_000_000, 0], 20 * HOUR);
         let script = Script::new().landers(2).nodes("archive", 1, EARTH);
         let script = script.with("[[release]]\nat = '6h'\nnode = 'lander-1'\nprefix = 'raw/'");
-        let mut world = script.file("contacts.csv", &sky.both(7 * HOUR, 2 * DAY).file()).start();
+        let mut world = script.file("contacts.csv", &sky.both(7 * HOUR, 4 * DAY).file()).start();
         let [mars, earth] = ends(&world);
         world.put_now(mars, "raw/0", MB).unwrap();
+        world.run_until(HOUR).unwrap();
+        world.put_now(mars, "raw/unpinned", MB).unwrap();
+        world.keep_disk(earth);
         world.run_until(4 * HOUR).unwrap();
+        if matches!(loss, FaultKind::Rollback { age: HOUR, .. }) {
+            world.keep_disk(earth);
+        }
         let pin = Command::Pin { node: mars, names: vec!["raw/0".into()], keep: true };
         world.command(earth, pin).unwrap();
         world.run_until(5 * HOUR).unwrap();
-        world.inject(earth, FaultKind::Wipe { lasting: MINUTE });
-        world.run_until(2 * DAY).unwrap();
+        world.inject(earth, loss);
+        if restarts {
+            world.run_until(10 * HOUR).unwrap();
+            world.inject(earth, FaultKind::Crash { lasting: MINUTE });
+        }
+        world.run_until(4 * DAY).unwrap();
+        assert!(!has(&world, mars, "raw/unpinned"), "the sweeps never end");
         assert_eq!(world.node(mars).unwrap().ledger().pins(mars).count(), 1);
         assert!(has(&world, mars, "raw/0"), "the pinned data is gone");
     }

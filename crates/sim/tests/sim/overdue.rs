@@ -172,8 +172,17 @@ fn an_old_clock_on_a_rover_that_was_off_is_no_news_of_a_dead_node() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "its sleep is left out")]
 fn news_that_only_a_sleeper_has_ages_while_it_is_off() {
+    sleep_with_the_last_news(0);
+}
+
+#[test]
+#[should_panic(expected = "its sleep is left out")]
+fn so_it_does_if_the_sleepers_wall_clock_stood_still() {
+    sleep_with_the_last_news(-60 * HOUR as i64);
+}
+
+fn sleep_with_the_last_news(by_ms: i64) {
     let (mut world, [sleeper, dead]) = linked(Script::new()).unwrap();
     let all = Vec::from_iter(world.scenario().fleet.ids());
     world.cut_all(&all);
@@ -182,9 +191,29 @@ fn news_that_only_a_sleeper_has_ages_while_it_is_off() {
     world.run_for(2 * HOUR).unwrap();
     world.inject(dead, FaultKind::Destroy);
     world.inject(sleeper, FaultKind::Crash { lasting: 60 * HOUR });
+    world.inject(sleeper, FaultKind::ClockJump { by_ms });
     world.connect_all(&all, FAST);
     world.run_for(61 * HOUR).unwrap();
     assert!(hours_unheard(&world, dead).iter().all(|&it| it >= 60), "its sleep is left out");
+    audited(world);
+}
+
+#[test]
+fn a_wall_clock_that_jumps_over_a_restart_ages_no_news() -> Outcome {
+    let (mut world, [rover, away]) = linked(Script::new())?;
+    let other = world.ids(["lander-2"])[0];
+    world.cut_all(&Vec::from_iter(world.scenario().fleet.ids()));
+    world.connect(rover, away, FAST);
+    world.inject(away, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * HOUR)?;
+    world.cut(rover, away);
+    world.inject(rover, FaultKind::ClockJump { by_ms: 60 * HOUR as i64 });
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.connect(rover, other, FAST);
+    world.run_for(20 * MINUTE)?;
+    assert!(world.node(other).unwrap().inspect(0).heard(away).unwrap() < HOUR);
+    audited(world);
+    Ok(())
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Saved data that has lost a copy goes before data that was never saved.
 
+mod topologies;
+
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
@@ -267,16 +269,24 @@ fn a_stowed_backlog_goes_another_way_once_the_archive_that_it_waited_for_is_reti
 
 #[test]
 fn a_lander_with_no_sign_of_earlier_use_holds_room_in_a_fleet_that_is_older() -> Outcome {
-    repair_after_meeting_only_a_rover_for(HOUR)
+    repair_after_meeting_only_a_rover_for(&[HOUR])
+}
+
+#[test]
+fn it_holds_that_room_through_the_longest_cut_and_over_restarts() -> Outcome {
+    repair_after_meeting_only_a_rover_for(&[6 * HOUR])?;
+    repair_after_meeting_only_a_rover_for(&[HOUR / 2, HOUR])?;
+    repair_after_meeting_only_a_rover_for(&[15 * HOUR; 3])
 }
 
 #[test]
 #[should_panic(expected = "it gave its room away")]
 fn it_holds_that_room_however_long_it_meets_only_rovers() {
-    repair_after_meeting_only_a_rover_for(6 * HOUR).unwrap();
+    repair_after_meeting_only_a_rover_for(&[20 * HOUR; 3]).unwrap();
 }
 
-fn repair_after_meeting_only_a_rover_for(span: u64) -> Outcome {
+/// The lander restarts between the spans.
+fn repair_after_meeting_only_a_rover_for(spans: &[Millis]) -> Outcome {
     let small = "storage = '1 GB'\nslots = 0";
     let mut world = Script::new().rovers(1, "1 GB").nodes("lander", 3, small).start();
     let [rover, keeper, lost, fresh] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
@@ -286,7 +296,11 @@ fn repair_after_meeting_only_a_rover_for(span: u64) -> Outcome {
     world.inject(lost, FaultKind::Destroy);
     world.inject(fresh, FaultKind::Wipe { lasting: MINUTE });
     world.connect(rover, fresh, FAST);
-    world.run_for(span)?;
+    world.run_for(spans[0])?;
+    for &span in &spans[1..] {
+        world.inject(fresh, FaultKind::Crash { lasting: MINUTE });
+        world.run_for(span)?;
+    }
     world.command(keeper, Command::Retire(lost))?;
     world.cut(rover, fresh);
     world.connect(keeper, fresh, FAST);
@@ -311,6 +325,21 @@ fn a_repair_crosses_a_relay_that_is_full_of_packs_for_a_full_archive() -> Outcom
     world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
     world.run_for(6 * HOUR)?;
     assert_eq!(world.audit().unrepaired().len(), 0);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn packs_come_to_rest_on_a_relay_once_the_second_lander_is_retired() -> Outcome {
+    let mut world = Script::new().landers(2).nodes("relay", 1, "storage = '1 GB'").start();
+    let [lander, lost, relay] = world.ids(["lander-1", "lander-2", "relay-1"]);
+    world.inject(lost, FaultKind::Destroy);
+    world.command(lander, Command::Retire(lost))?;
+    world.connect(lander, relay, FAST);
+    put(&mut world, lander, "raw", 3)?;
+    world.run_for(12 * HOUR)?;
+    assert_eq!(count(&world, relay, "raw"), 3);
+    assert_eq!(world.node(relay).unwrap().inspect(0).items_in_memory(), 0);
     audited(world);
     Ok(())
 }

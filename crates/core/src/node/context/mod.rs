@@ -1,6 +1,7 @@
 //! What every component shares: who the node is, its clocks, its ledger, and the step in the making.
 
 mod effort;
+mod new_disk;
 mod pace;
 mod postmarks;
 mod suspects;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use self::effort::Effort;
+use self::new_disk::NewDisk;
 use self::pace::Pace;
 pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
 pub use self::suspects::Suspects;
@@ -57,6 +59,7 @@ pub struct Context {
     pub timetable: Timetable,
     postmarks: BTreeMap<NodeId, Postmark>,
     pub suspects: Suspects,
+    pub new_disk: NewDisk,
     pub sync: Sync,
     pub pace: Pace,
     pub effort: Effort,
@@ -83,6 +86,7 @@ impl Context {
             timetable: Timetable::default(),
             postmarks: BTreeMap::new(),
             suspects: Suspects::default(),
+            new_disk: NewDisk::default(),
             sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))
                 .with_limits(boot.limits),
             pace: Pace::default(),

@@ -120,6 +120,9 @@ impl Context {
         let mut is_back = false;
         for &beacon in beacons {
             let node = beacon.start.node;
+            if node == self.me && beacon.start != self.start {
+                self.hear_of_earlier_start(beacon);
+            }
             let is_suspect = self.suspects.is_suspect(node);
             let before = is_suspect.then(|| self.clocks.silence(node, self.now));
             self.clocks.hear(beacon, self.now);
@@ -151,6 +154,7 @@ impl Context {
         };
         self.absences.review(self.me, self.now, &news);
         self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
+        self.save_wariness();
         let suspects = Suspects::new(&self.fleet, &self.absences, &ages);
         std::mem::replace(&mut self.suspects, suspects) != self.suspects
     }

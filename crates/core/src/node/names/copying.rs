@@ -13,11 +13,13 @@ use std::ops::Range;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
+use crate::io::Write;
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
+use crate::record::{Record, RecordKey};
 use crate::time::{HOUR, Millis, SECOND, SOL};
 use crate::vault::PackSet;
 
@@ -33,9 +35,11 @@ const REST_A_RUN: Millis = 5 * SECOND;
 
 #[derive(Debug, Default)]
 pub struct Copying {
-    /// The packs of which this node is a scribe, and those of them that it has no trace of.
+    /// The packs of which this node is a scribe, and those of them that it has no whole page of.
     charge: PackSet,
     lacking: PackSet,
+    /// Those whose page it wrote as no scribe, and without all that one may enter.
+    partial: PackSet,
     /// Where a question begins that cannot list all. It moves on, since some pages may be nowhere.
     first_asked: PackId,
     /// The nodes whose question or answer has changed since the last turn.
@@ -56,6 +60,19 @@ impl Copying {
 }
 
 impl NamesMut<'_> {
+    pub fn load_partial_page(&mut self, pack: PackId) {
+        self.names.copying.partial.insert(pack);
+    }
+
+    pub(super) fn note_page(&mut self, pack: PackId, is_whole: bool) {
+        let partial = &mut self.names.copying.partial;
+        if is_whole && partial.remove(pack) {
+            self.cx.write(Write::Delete(RecordKey::PartialPage(pack)));
+        } else if !is_whole && partial.insert(pack) {
+            self.cx.write(Write::Put(Record::PartialPage(pack)));
+        }
+    }
+
     pub fn pages_changed(&mut self, asker: NodeId) {
         self.names.copying.to_recheck.insert(asker);
         self.names.copying.askers.insert(asker);
@@ -121,7 +138,9 @@ impl NamesMut<'_> {
         copying.surveyed_version = cx.ledger.version();
         copying.next_survey = cx.now + rest.clamp(SURVEY_GAP, SOL);
         let shelf = self.storage.shelf();
-        let unbooked = found.without(cx.book.packs()).without(&shelf.stowed.inventory.packs);
+        let unbooked = found
+            .without(&cx.book.packs().without(&copying.partial))
+            .without(&shelf.stowed.inventory.packs);
         copying.lacking.extend(unbooked.iter().filter(|&pack| !shelf.has(pack)));
 
         let next = copying.lacking.runs_around(copying.first_asked).nth(QUESTION_RUNS);
@@ -139,6 +158,7 @@ impl NamesMut<'_> {
         for (pack, page) in &answer.value {
             if self.names.copying.lacking.remove(*pack) {
                 self.enter_page(*pack, page.0.clone());
+                self.note_page(*pack, true);
                 self.names.rolls.review(*pack);
             }
         }
@@ -168,6 +188,7 @@ impl NamesMut<'_> {
             asked.insert_run(*start, *first..*end);
         }
         let known = asked.within(&self.names.copying.charge).within(self.cx.book.packs());
+        let known = known.without(&self.names.copying.partial);
         let (mut pages, mut bytes) = (Vec::new(), 0);
         // A page is whole only once its pack has left.
         for pack in known.iter().filter(|&pack| !self.storage.shelf().has(pack)) {

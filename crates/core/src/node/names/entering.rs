@@ -50,6 +50,9 @@ impl NamesMut<'_> {
             return;
         }
         let (me, mut lines) = (self.cx.me, self.accepted_lines(pack));
+        let results = pack.items.iter().filter_map(|item| item.lineage());
+        let may_count = results.filter(|it| self.cx.is_accepted(it) || !self.cx.is_closed(it.task));
+        let has_all_results = may_count.count() == lines.len();
         let was_put_here = pack.raw().any(|item| item.birth(pack.id).start.node == me);
         let is_scribe =
             self.cx.ledger.pack(pack.id).is_some_and(|it| it.released && it.kept_by(me));
@@ -71,6 +74,7 @@ impl NamesMut<'_> {
         // Without a page, even an empty one, a scribe would ask the others for it.
         if is_scribe || !lines.is_empty() {
             self.enter_page(pack.id, lines);
+            self.note_page(pack.id, is_scribe || has_all_results);
         }
     }
 

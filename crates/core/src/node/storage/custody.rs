@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Storage;
 use super::shelf::Stored;
 use crate::fleet::{Fleet, Role};
-use crate::ids::{NameKey, NodeId, PackId};
+use crate::ids::{NameKey, NodeId, PackId, StartId};
 use crate::io::{Notice, Write};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::{Lattice, Shared};
@@ -21,6 +21,7 @@ use crate::record::RecordKey;
 pub struct Custody {
     /// The two highest roles in the fleet, highest first. Copies drain until they get there.
     final_roles: [Role; 2],
+    rests_on_relays: bool,
 
     /// Packs that some peer may need from this node.
     pub outbound: BTreeSet<PackId>,
@@ -38,6 +39,7 @@ impl Custody {
     pub fn new(fleet: &Fleet) -> Self {
         Self {
             final_roles: final_roles(fleet, &[]),
+            rests_on_relays: rests_on_relays(fleet, &[]),
 
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
@@ -52,11 +54,9 @@ impl Custody {
     /// only for want of two landers or archives.
     pub fn is_drained(&self, fleet: &Fleet, cell: &PackCell) -> bool {
         let mut roles = cell.keepers().map(|keeper| fleet.role(keeper));
-        let mut stations =
-            fleet.ids().filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it));
         let (first, second) = (roles.next(), roles.next());
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
-            && !(cell.keepers().any(|keeper| fleet.is_relay(keeper)) && stations.nth(1).is_some())
+            && (self.rests_on_relays || !cell.keepers().any(|keeper| fleet.is_relay(keeper)))
     }
 
     pub fn highest_role(&self) -> Role {
@@ -82,6 +82,11 @@ fn final_roles(fleet: &Fleet, retired: &[NodeId]) -> [Role; 2] {
     let mut roles: Vec<Role> = serving.map(|node| fleet.role(node)).collect();
     roles.sort_unstable_by(|a, b| b.cmp(a));
     [0, 1].map(|rank| roles.get(rank).copied().unwrap_or(Role::Rover))
+}
+
+fn rests_on_relays(fleet: &Fleet, retired: &[NodeId]) -> bool {
+    let serving = fleet.ids().filter(|node| !retired.contains(node));
+    serving.filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it)).count() < 2
 }
 
 impl Storage {
@@ -274,6 +279,21 @@ impl StorageMut<'_> {
         self.cx.ledger.pack(manifest.id).cloned().unwrap_or(cell)
     }
 
+    /// Takes the tokens in a letter. If a later start of its writer has been heard of, that may lack the
+    /// pack, so the writer's token must not make it saved. One that still has it takes a new token.
+    pub fn doubt_overtaken_token(&mut self, writer: StartId, pack: PackId, cell: &PackCell) {
+        let (clocks, ledger) = (&self.cx.clocks, &mut self.cx.ledger);
+        let latest = clocks.last_heard(writer.node, self.cx.now);
+        if clocks.knows(writer)
+            && latest.is_some_and(|(start, _)| start != writer)
+            && !cell.was_saved()
+            && ledger.pack(pack).is_none_or(|known| !known.was_saved())
+            && let Some(fact) = cell.retract(writer.node)
+        {
+            ledger.add_to_pack(pack, fact);
+        }
+    }
+
     fn mark_saved(&mut self, manifest: &Manifest) {
         let lineages = manifest.items.iter().filter_map(|item| item.lineage());
         let mut results: Vec<_> = lineages.map(|lineage| (lineage.run, lineage.task)).collect();
@@ -311,6 +331,7 @@ impl StorageMut<'_> {
     /// Copies drain to the highest roles among the nodes that still serve.
     pub fn note_retired(&mut self, retired: &[NodeId]) {
         self.storage.custody.final_roles = final_roles(&self.cx.fleet, retired);
+        self.storage.custody.rests_on_relays = rests_on_relays(&self.cx.fleet, retired);
     }
 
     pub(super) fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {

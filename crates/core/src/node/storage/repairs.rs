@@ -78,7 +78,7 @@ impl Repairs {
 
 impl StorageMut<'_> {
     pub fn repair_in_time(&mut self) {
-        self.storage.repairs.losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
+        self.allow_for_lost_disk();
         if self.storage.repairs.waiting.is_empty() {
             self.storage.repairs.idle = None;
             return;

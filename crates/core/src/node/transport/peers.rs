@@ -49,8 +49,8 @@ pub(super) struct Told {
 }
 
 impl Told {
-    fn of(&Beacon { generation, reading_s, age_s, .. }: &Beacon, now: Millis) -> Self {
-        let lead_s = i64::from(reading_s) + i64::from(age_s) - (now / SECOND) as i64;
+    fn of(beacon @ &Beacon { generation, reading_s, .. }: &Beacon, now: Millis) -> Self {
+        let lead_s = beacon.likely_s() as i64 - (now / SECOND) as i64;
         Self { generation, reading_s, lead_s }
     }
 
@@ -234,7 +234,8 @@ impl TransportMut<'_> {
                 || self.cx.fleet.contains(node) && self.cx.fleet.role(node) != Role::Rover
                 || scope.is_some_and(|scope| scope.follows(node))
         };
-        let beacons = self.cx.clocks.beacons(self.cx.now);
+        let is_dated = |it: &Beacon| it.start == self.cx.start || !self.cx.clocks.is_undated();
+        let beacons = self.cx.clocks.beacons(self.cx.now).filter(is_dated);
         let mut beacons: Vec<_> = beacons.filter(|beacon| concerns(beacon.start.node)).collect();
         beacons.retain(|beacon| {
             let (told, new) = (peer.clocks.get(&beacon.start), Told::of(beacon, self.cx.now));

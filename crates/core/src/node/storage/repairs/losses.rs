@@ -10,6 +10,7 @@ use std::ops::Range;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::copies::PackCell;
+use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::node::storage::Storage;
 use crate::node::transport::Transport;
@@ -24,10 +25,10 @@ const SLACK_SHARE: u64 = 8;
 /// Records are taken to need one part in this many of what their packs do.
 const RECORDS_SHARE: u64 = 100;
 /// A rover may know nothing of what a wiped lander had. So that gives guests one part in this many of its
-/// disk, until it has heard from a lander or an archive.
+/// disk, until it has heard from a lander or an archive, or they are all silent.
 const UNSURE_SHARE: u64 = 8;
-/// It waits for that for no longer than this share of the `silence`, since none may come.
-const UNSURE_SILENCE_SHARE: u64 = 24;
+/// What rovers tell it ends that wait only after this share of the `silence`.
+const HEARSAY_SILENCE_SHARE: u64 = 24;
 /// Nodes that start within this long of each other are taken for a new fleet.
 const FOUNDING: Millis = 5 * MINUTE;
 
@@ -38,7 +39,7 @@ pub struct Losses {
     /// Those that have come back: their bytes, and their number.
     restored: (u64, u64),
     /// Whether this start found no packs. It is set in its first step.
-    pub began_empty: Option<bool>,
+    began_empty: Option<bool>,
     /// Whether an earlier start is known to have stored any, on whichever disk.
     had_packs: bool,
 }
@@ -66,6 +67,24 @@ impl Losses {
         }
     }
 
+    /// Whether this node may have lost packs that it has not heard of.
+    fn are_unknown(&self, cx: &Context, transport: &Transport) -> bool {
+        let is_new = self.began_empty == Some(true) && cx.now < cx.fleet.silence;
+        let was_wiped = || self.had_packs || !self.packs.is_empty() || may_be_rebuilt(cx);
+        (is_new || cx.is_wary_of_packs())
+            && awaits_station(cx, transport)
+            && !self.has_hearsay(cx)
+            && (cx.is_wary_of_packs() || was_wiped())
+    }
+
+    /// Whether rovers have told it of its losses, or brought it all that another lander lately knew.
+    /// In a large fleet they bring a distant one's clock without its tokens.
+    fn has_hearsay(&self, cx: &Context) -> bool {
+        let is_heard = |node| cx.clocks.silence(node, cx.now) < cx.now / 2;
+        cx.now >= cx.fleet.silence / HEARSAY_SILENCE_SHARE
+            && (!self.packs.is_empty() || !cx.sync.is_scoped() && other_stations(cx).any(is_heard))
+    }
+
     pub fn note_arrival(&mut self, pack: PackId, bytes: u64) {
         if self.packs.values().any(|(packs, _)| packs.contains(pack)) {
             self.restored = (self.restored.0.saturating_add(bytes), self.restored.1 + 1);
@@ -80,8 +99,7 @@ impl Storage {
 
     /// What no guest may have unless it is a repair. Nothing is held for a keeper that is silent.
     pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
-        let Losses { packs, restored: (bytes, count), began_empty, had_packs } =
-            &self.repairs.losses;
+        let Losses { packs, restored: (bytes, count), .. } = &self.repairs.losses;
         let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
         // A full lander leaves released packs to their rovers, and their tokens then read like losses.
         let may_be_released =
@@ -97,13 +115,24 @@ impl Storage {
             let one_more = USUAL_PACK_BYTES.min(self.capacity(cx) / SLACK_SHARE);
             held = held.saturating_add(one_more + held / RECORDS_SHARE);
         }
-        let was_wiped = || {
-            *began_empty == Some(true) && (*had_packs || !packs.is_empty() || may_be_rebuilt(cx))
-        };
-        if is_unsure(cx, transport) && was_wiped() {
+        if self.repairs.losses.are_unknown(cx, transport) {
             return held.max(self.capacity(cx) - self.capacity(cx) / UNSURE_SHARE);
         }
         held
+    }
+}
+
+impl StorageMut<'_> {
+    /// Call in every step, before sweeps are signed.
+    pub(super) fn allow_for_lost_disk(&mut self) {
+        let losses = &mut self.storage.repairs.losses;
+        losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
+        self.cx.set_wary_of_packs(losses.are_unknown(self.cx, self.transport));
+        if losses.had_packs && self.cx.new_disk.began_empty {
+            self.cx.note_lost_disk();
+        }
+        let waits = self.cx.is_wary_of_letters() && !self.transport.correspondents().is_empty();
+        self.cx.sync.sweeps.withhold_signature(waits);
     }
 }
 
@@ -116,13 +145,17 @@ fn may_be_rebuilt(cx: &Context) -> bool {
         && cx.clocks.beacons(cx.now).any(|it| is_older(it.start))
 }
 
-fn is_unsure(cx: &Context, transport: &Transport) -> bool {
+fn other_stations(cx: &Context) -> impl Iterator<Item = NodeId> {
+    cx.fleet.ids().filter(|&node| node != cx.me && cx.fleet.role(node) > Role::Rover)
+}
+
+/// Whether this lander or archive has yet to meet another, and may still.
+fn awaits_station(cx: &Context, transport: &Transport) -> bool {
     let is_station = |node| cx.fleet.role(node) > Role::Rover;
     let mut met = transport.contacts().meetings.iter();
     is_station(cx.me)
-        && cx.now < cx.fleet.silence / UNSURE_SILENCE_SHARE
-        && cx.fleet.ids().any(|node| node != cx.me && is_station(node))
         && !met.any(|(&node, meetings)| is_station(node) && meetings.gauges.is_some())
+        && other_stations(cx).any(|node| !cx.suspects.is_silent(node))
 }
 
 /// What the node is known to store in all.

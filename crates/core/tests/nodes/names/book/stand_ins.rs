@@ -32,6 +32,8 @@ fn gets_the_whole_page(had_copy: bool) -> bool {
             bench.handle(STAND_IN, Event::Disk { metadata_bytes: 0, free_bytes });
         }
         assert!(bench.hosts[STAND_IN].disk.contains_key(&page));
+        bench.restart(STAND_IN, bench.hosts[STAND_IN].disk.clone());
+        bench.link_all();
     }
     bench.slow_jobs = false;
     assert!(bench.run_until(|it| it.accepted.len() == 2));
@@ -46,7 +48,6 @@ fn gets_the_whole_page(had_copy: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a part of the page passes for all")]
 fn it_asks_for_a_page_of_which_it_has_only_some_lines() {
     assert!(gets_the_whole_page(false));
     assert!(gets_the_whole_page(true), "a part of the page passes for all");
