@@ -71,6 +71,31 @@ Another model made these at d5aee4c0. None lost saved data.
 
 ## Verdicts on eased checks
 
+### The four disputed checks, and `churn`
+
+A further model judged these on the code of d41eeb1d. It saw all four alarms again, with seeds 801, 802 and 804. None was the product's bug.
+Each check was replaced, and `doctor.py` has nine forgeries for the new rules. `countermand` and `leap` are now in `all`.
+
+| What | Verdict | The rule now |
+| --- | --- | --- |
+| `crossed_orders_settle` | Wrong: a revision cancels the task that it replaces | After last retries, exactly one version of the task is alive, and it may be a successor only if the record has a revision. After last cancels, no version waits |
+| `repeats_wait` | Wrong: it took mission time to pass evenly | The record has each change of speed, and the check counts mission seconds, with the same margin |
+| `answers_last` | Wrong for `empty`, which [the manual](../../docs/api.md) makes null on a node without the result | `empty_is_true` judges that value. A node that serves an accepted result must give it, true to the bytes. No two answers for one state of a task may differ in it |
+| `sweeps_end` | Wrong for a lone lander, whose rover still lacks a second acknowledgment. The manual says only that the rovers keep such data, and should say that the lander does too | That lander may keep as many reclaimable bytes as it has of released raw data that a rover also keeps, and none more. Every other node must have none |
+| `leap` | The load was at fault too. Plans that were made during a leap got periods of sols, and later clocks and newcomers lost the leap's offset | Both are mended |
+| `churn` with small results | A needless easing, as far as one run shows | Its results have 300 kB. Seed 806 was clean with them on landers of 30 MB. The record still cannot tell when a whole fleet is full |
+
+| Seed | Options, with the new rules | Alarms |
+| --- | --- | --- |
+| 805 | `--faults leap,split,hidden_loss,kill,ferry,add` | None |
+| 806 | `--stories churn --archives 0 --rovers 3 --lander-disk 30MB --rover-disk 20MB` | None |
+| 807 | `--landers 1 --archives 0 --seconds 70 --age 4` | `all_finish` and `answers_last`: three tasks had their inputs, and ran only while the fleet aged |
+| 808 | `--letters half --scale 300 --faults leap,split,kill,wipe,rollback,stutter` | None |
+| 809 | All stories and faults | None |
+| 810 | `--stories countermand,series,standing,cross --faults leap,split,kill,snip,ferry --seconds 90` | None |
+
+After 807, `empty_is_true` was made to compare only answers for the same state, since a task that has no result yet is not empty.
+
 ### The three changes of bd02ae19
 
 [An earlier record](an-independent-record.md) changed three rules after alarms. Its harness is not in the repository, so a second model

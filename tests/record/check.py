@@ -19,6 +19,7 @@ LOSSES = ("wipe", "rollback", "rot", "destroy")
 RANDOM = ("noise", "coin", "multicoin", "multinoise", "coinscore")
 UNKNOWN = ("no_answer", "unavailable")
 HASH, STATE, SHA, FLAGGED, WITHDRAWN, PROVISIONAL = range(6)
+EMPTY = 3
 RIVAL = "rival/"
 RIVALS_INPUT = "hot/map-0"
 # A cut that closes no connection, or a pause, holds bytes back for up to this many real seconds.
@@ -234,6 +235,17 @@ class Record:
 
     def ends(self, name: str) -> set[str]:
         return {row[0] for row in self.last_state[name].values()}
+
+    def mission_s(self, since: float, until: float) -> float:
+        """The mission seconds between two real times, over all changes of speed."""
+        steps = [self.begin, *self.ops["scale"]]
+        ends = [step["t0"] for step in steps[1:]] + [float("inf")]
+        return float(sum(it["scale"] * max(0, min(end, until) - max(it["t0"], since)) for it, end in zip(steps, ends)))
+
+    def versions(self, name: str) -> list[str]:
+        """A task, and those that recorded revisions have put in its place."""
+        later = [each for each in list(self.last_state) if each.startswith(name + "@")]
+        return [name] + later * self.is_revised(name)
 
     def at(self, event: Json) -> str:
         return f"{event['node']} at {event['t0'] - self.begin['t0']:.1f} s"
@@ -583,10 +595,14 @@ def crossed_orders_settle(r: Record) -> Violations:
             continue
         stops = {e["node"]: e for e in r.stops(name)}.values()
         last = {e["action"] if "got" in e else None for e in stops}
-        if (last == {"retry"} and "cancelled" in r.ends(name)) or (last == {"cancel"} and "waiting" in r.ends(name)):
-            yield f"{name}: each node's last order was {last}, and it ends {r.ends(name)}"
-        if len({row[3] for row in r.last_state[name].values() if row[0] != "accepted"}) > 1:
-            yield f"{name}: its priority differs between nodes: {r.last_state[name]}"
+        ends = {each: r.ends(each) for each in r.versions(name)}
+        # A revision cancels what it replaces, so a retry must leave just one version alive.
+        alive = sum("cancelled" not in states for states in ends.values())
+        if (last == {"retry"} and alive != 1) or (last == {"cancel"} and any("waiting" in it for it in ends.values())):
+            yield f"{name}: each node's last order was {last}, and it ends {ends}"
+        for each in ends:
+            if len({row[3] for row in r.last_state[each].values() if row[0] != "accepted"}) > 1:
+                yield f"{each}: its priority differs between nodes: {r.last_state[each]}"
 
 
 @check
@@ -637,15 +653,13 @@ def repeats_wait(r: Record) -> Violations:
         if "got" in event and (repeat := event["plan"].get("repeat")):
             stem = event["plan"]["name"]
             for n in range(repeat["last"] + 1):
-                begins = r.submits[f"{stem}-{n}"][0]["t0"] + n * int(repeat["every"][:-1]) / r.begin["scale"]
+                given, wait = r.submits[f"{stem}-{n}"][0]["t0"], n * int(repeat["every"][:-1])
                 for name in r.members[f"{stem}-{n}"]:
-                    early = [
-                        e
-                        for e, row in r.states[name]
-                        if row[0] in ("local", "saved", "accepted") and e["t1"] < begins - 0.5
-                    ]
-                    if early:
-                        yield f"{name}: had run on {r.at(early[0])}, {begins - early[0]['t1']:.1f} s before its repeat began"
+                    for e, row in r.states[name]:
+                        early = wait - r.mission_s(given, e["t1"])
+                        if row[0] in ("local", "saved", "accepted") and early > 0.5 * r.begin["scale"]:
+                            yield f"{name}: had run on {r.at(e)}, {early:.0f} mission s before its repeat began"
+                            break
 
 
 @check
@@ -1008,9 +1022,16 @@ def latest_is_last_file(r: Record) -> Violations:
 
 @check
 def sweeps_end(r: Record) -> Violations:
+    """A lone lander keeps released raw data while a rover does, since that rover has yet to get two acknowledgments."""
+    stations = [node for node in r.live if not node.startswith("rover")]
     for event in r.ops["usage"]:
+        undrained = sum(
+            size
+            for name, size, keepers in event.get("raw", [])
+            if stations == [event["node"]] and r.released(name) and set(keepers) - set(stations)
+        )
         if (
-            event.get("got", {}).get("reclaimable_bytes")
+            event.get("got", {}).get("reclaimable_bytes", 0) > undrained
             and r.end["quiet"]
             and (r.ops["retire"] or set(r.live) >= set(r.begin["nodes"]))
         ):
@@ -1156,6 +1177,29 @@ def scrub_finds_rot(r: Record) -> Violations:
                 yield f"{name}: still rotten on {r.at(event)}, after two passes of the scrub"
 
 
+def but_for_empty(key: str, answer: Any) -> Any:
+    """`empty_is_true` judges that value, which comes and goes with a node's copy."""
+    return answer[:EMPTY] + answer[EMPTY + 1 :] if key.startswith("task ") and isinstance(answer, list) else answer
+
+
+@check
+def empty_is_true(r: Record) -> Violations:
+    """A node that serves an accepted result says whether it is empty. All that say so of one state agree."""
+    said = defaultdict(set)
+    for event in r.ops["answers"]:
+        got = event.get("got", {})
+        makers = Counter(key.split()[1] for key in got if key.startswith("task "))
+        for key, row in got.items():
+            if key.startswith("task "):
+                name = key.split()[1]
+                said[key, row[0]] |= {row[EMPTY]} - {None}
+                if row[0] == "accepted" and makers[name] == 1 and isinstance(seen := got.get(f"read {name}"), list):
+                    r.cases["empties"] += 1
+                    if row[EMPTY] != (seen[SHA] == "empty"):
+                        yield f"{key}: {event['node']} serves {seen[SHA][:8]}, and says empty: {row[EMPTY]} when {event['stage']}"
+    yield from (f"{key}: was called both empty and not" for (key, _), values in said.items() if len(values) > 1)
+
+
 @check
 def answers_last(r: Record) -> Violations:
     """Age, restarts and one wipe change no answer, and leave two copies of all that is not released."""
@@ -1173,7 +1217,8 @@ def answers_last(r: Record) -> Violations:
         for node, got in nodes.items():
             for key, before in stages["first"].get(node, {}).items():
                 r.cases["old answers"] += stage != "first"
-                if (after := got.get(key, before if key.startswith("read ") else "unknown")) != before:
+                after = got.get(key, before if key.startswith("read ") else "unknown")
+                if but_for_empty(key, after) != but_for_empty(key, before):
                     changes[f"{key}: was {before}, and is {after} when {stage}"].append(node)
         yield from (f"{change}, on {where}" for change, where in changes.items())
         for key, count in copies["first"].items():

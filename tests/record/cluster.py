@@ -132,7 +132,7 @@ class Cluster:
             all(keys["storage"].endswith("GB") or name.startswith("rover") for name, keys in nodes.items())
             and not mounts
         )
-        self.scrub, self._offset = scrub, 0
+        self.scrub, self._offset, self.usual_scale = scrub, 0, scale
         self.checked = set(checked)
         self.letters = {frozenset(pair) for pair in letters}
         self.sessions = (
@@ -199,6 +199,7 @@ class Cluster:
             if a == name
         )
         path.write_text(head + f'[rehearsal]\ntime_scale = {self.scale}\nclock_file = "clock.toml"\n')
+        self.set_clock(name, 0, 0)
         self.credential[name] = (self.home(name) / "credential").read_text().strip()
 
     def add(self, name: str) -> None:
@@ -303,16 +304,20 @@ class Cluster:
 
     def set_clock(self, name: str, drift_ppm: int, offset: int) -> None:
         """Takes effect at the node's next start. The offset is in mission seconds."""
+        offset += self._offset
         (self.home(name) / "clock.toml").write_text(f"drift_ppm = {drift_ppm}\nwall_offset_ms = {offset * 1000}\n")
 
-    def rescale(self, scale: int) -> None:
+    def mission_time(self) -> float:
+        return (time.time() - self.epoch) * self.scale + self._offset
+
+    def rescale(self, scale: int, now: float) -> None:
         """Changes the speed of stopped nodes, and sets their wall clocks so that mission time goes on from where it is."""
-        self._offset += int((time.time() - self.epoch) * (self.scale - scale))
+        self._offset += int((now - self.epoch) * (self.scale - scale))
         self.scale = scale
         for name in self.names:
             path = self.home(name) / "node.toml"
             path.write_text(re.sub(r"time_scale = .*", f"time_scale = {scale}", path.read_text()))
-            self.set_clock(name, 0, self._offset)
+            self.set_clock(name, 0, 0)
 
     def wipe(self, name: str) -> None:
         # A killed node's wardens are still clearing their own folders.

@@ -249,11 +249,43 @@ def aged(state: str) -> Forgery:
     stages = {"first": "accepted", "aged": state}
     return add(
         *(
-            event("answers", 60, node, stage=stage, got={"task a": [said]})
+            event("answers", 60, node, stage=stage, got={"task a": [said, False, False, None, False]})
             for stage, said in stages.items()
             for node in NODES
         )
     )
+
+
+def emptiness(later: bool | None, is_served: bool) -> Forgery:
+    def answers(stage: str, empty: bool | None, more: Json) -> Json:
+        return event("answers", 60, stage=stage, got={"task a id": ["accepted", False, False, empty, False], **more})
+
+    return add(
+        answers("first", False, {"read a": seen("A")}),
+        answers("aged", later, {"read a": seen("A")} if is_served else {}),
+    )
+
+
+def replaced(*successors: str, last: str = "retry", is_revised: bool = True) -> Forgery:
+    """Two nodes give one last order for a task that ends cancelled, and whose successors end in these states."""
+    ends = {"s/a": "cancelled"} | {f"s/a@r{n}": state for n, state in enumerate(successors, 1)}
+    return add(
+        *(event("order", 10, node, plan="s", action=last, names=["s/a"], got={}) for node in NODES),
+        *[event("revise", 9, plan="s", file={"name": "s"}, got={})] * is_revised,
+        event("plans", 51, got=[{"plan": "s", "name": "s", "counts": {}, "homes": []}]),
+        event("tasks", 51, plan="s", why="end", got={name: [state, False, False, 5] for name, state in ends.items()}),
+    )
+
+
+def leap(scale: int) -> Forgery:
+    """Half a second at this speed lies between a standing plan and the run of a repeat that begins 60 s later."""
+    return lambda e: (early_repeat(e), add(event("scale", 5.2, scale=scale), event("scale", 5.7, scale=1))(e))
+
+
+def unswept(size: int = 100, keeper: str = "rover-1", live: tuple[str, ...] = ()) -> Forgery:
+    usage = event("usage", 51, got={"reclaimable_bytes": size, "awaited": []}, raw=[["raw/0", 100, [keeper]]])
+    release = event("release", 9, names=["raw/0"], got={})
+    return lambda e: (e["end"].update(live=[*NODES, *live]), add(usage, release)(e))
 
 
 # For these checks, a sound addition to the record and one that differs from it in one value.
@@ -283,6 +315,7 @@ PAIRS = {
     ],
     "scrub_finds_rot": [add(event("read", 9, why="scrubbed", got={"a": answer})) for answer in (seen("A"), "damaged")],
     "answers_last": [aged("accepted"), aged("waiting")],
+    "empty_is_true": [emptiness(None, False), emptiness(None, True)],
     "later_put_kept": [
         add(event("release", at, names=["raw/1"], got={}), event("put", 6, name="raw/1", sha="S", got={}))
         for at in (7, 5)
@@ -292,6 +325,15 @@ PAIRS = {
 }
 # More such pairs, for checks that have several rules.
 RULES = {
+    ("empty_is_true", "it flips"): [emptiness(False, False), emptiness(True, False)],
+    ("crossed_orders_settle", "no version lives"): [replaced("accepted"), replaced("cancelled")],
+    ("crossed_orders_settle", "two live"): [replaced("cancelled", "accepted"), replaced("accepted", "accepted")],
+    ("crossed_orders_settle", "no revision"): [replaced("accepted"), replaced("accepted", is_revised=False)],
+    ("crossed_orders_settle", "a cancel is lost"): [replaced(it, last="cancel") for it in ("cancelled", "waiting")],
+    ("repeats_wait", "a short leap"): [leap(120), leap(110)],
+    ("sweeps_end", "a byte too many"): [unswept(), unswept(size=101)],
+    ("sweeps_end", "no rover keeps it"): [unswept(), unswept(keeper="lander-1")],
+    ("sweeps_end", "a second lander"): [unswept(), unswept(live=("lander-2",))],
     ("earlier_use_met", "no event"): [add(event("owed", 5, nodes=NODES, events=[name])) for name in "ac"],
     ("earlier_use_met", "no plan"): [add(event("owed", 5, nodes=NODES, plans=[name])) for name in "pq"],
     ("rivals_settle", "both sides vanish"): [rivals("xy", "ambiguous", "xy"), rivals("xy", None, "")],

@@ -90,7 +90,7 @@ class Faults(Crossings):
         while node in self.live and (node in self.c.asleep or not self.stop.is_set()):
             time.sleep(0.1)
             with self.power:
-                hour = (time.time() - self.c.epoch) * self.c.scale % SOL / SOL * 24
+                hour = self.c.mission_time() % SOL / SOL * 24
                 awake = any(start <= hour < end for start, end in spans)
                 if awake and node in self.c.asleep and node in self.live:
                     self.c.asleep.remove(node)
@@ -264,7 +264,7 @@ class Faults(Crossings):
     def fault_clock(self, r: random.Random, node: str) -> None:
         offset = r.choice([-30 * SOL, -SOL, -3600, 0, 3600, SOL, 30 * SOL])
         # A rehearsing node does not answer before the mission's epoch.
-        offset = max(offset, -int((time.time() - self.c.epoch) * self.c.scale))
+        offset = max(offset, -int(self.c.mission_time()))
         self.fault("clock", [node], offset=offset)
         self.restart(
             [node],
@@ -272,15 +272,18 @@ class Faults(Crossings):
             lambda: self.c.set_clock(node, r.choice([-200, 200]), offset),
         )
 
+    def rescale(self, scale: int) -> None:
+        self.c.rescale(scale, self.note("scale", scale=scale)["t0"])
+
     def fault_leap(self, r: random.Random, node: str) -> None:
         """Sols pass, in a cut or not, so that stories go on with filed plans, stowed packs and nodes that count as gone."""
         scale, fast = self.c.scale, 20_000
         self.split(r.choice([[], self.side(r)]))
         self.stop.wait(4)
         self.fault("leap", [])
-        self.restart(list(self.live), "stop", lambda: self.c.rescale(fast))
+        self.restart(list(self.live), "stop", lambda: self.rescale(fast))
         time.sleep(r.uniform(2, 4) * SOL / fast)
-        self.restart(list(self.live), "stop", lambda: self.c.rescale(scale))
+        self.restart(list(self.live), "stop", lambda: self.rescale(scale))
         self.leaps += 1
 
     def fault_fill(self, r: random.Random, node: str) -> None:

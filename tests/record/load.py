@@ -519,7 +519,7 @@ class Load(ABC):
         self.submit(self.planner(r), f"{s}-up", [task(f"{s}/up", [f"{s}/b"])])
 
     def story_standing(self, r: random.Random, s: str) -> None:
-        home, period = self.planner(r), max(60, int(8 * self.c.scale))
+        home, period = self.planner(r), max(60, int(8 * self.c.usual_scale))
         tasks = [
             task(f"{s}/{{n}}/a", self.hot[:1]),
             task(f"{s}/{{n}}/b", [f"{s}/{{n}}/a"]),
@@ -749,6 +749,12 @@ class Load(ABC):
             "usage",
             node,
             lambda: {**self.c.get(node, "usage")["answer"], "folders": None},
+            raw=[
+                [row["name"], row["size"], [it["node"] for it in pack["keepers"]]]
+                for row in rows
+                if row["origin"] == "raw"
+                for pack in row["packs"]
+            ],
         )
         self.call("flags", node, lambda: self.c.rows(node, "flags", limit=7))
 

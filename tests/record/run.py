@@ -20,7 +20,7 @@ from crossings import STORIES
 from faults import FAULTS
 
 CHECKED = {"random": check.RANDOM, "all": tuple(KINDS), "none": ()}
-ON_REQUEST = ("twin", "countermand", "leap")
+ON_REQUEST = ("twin",)
 
 
 def chosen(table: Mapping[str, float], text: str) -> dict[str, float]:
