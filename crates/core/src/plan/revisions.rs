@@ -99,8 +99,10 @@ pub enum Health {
     Open,
     /// It has a result, or is skipped.
     Done,
-    /// Its result is released, and not here.
+    /// Its result may have been deleted after a release, and can be made again.
     Gone,
+    /// Its result is released, and a search has shown that no node has it.
+    Lost,
     /// It has failed, or is flagged or withdrawn.
     Broken,
     Cancelled,

@@ -1,6 +1,7 @@
 //! A plan with its revisions, and with the plans that are built on it.
 
 mod ancestry;
+mod gone;
 mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -135,23 +136,6 @@ impl Inspector<'_> {
     /// The tasks of the plan that revisions have replaced or dropped.
     pub fn replaced(&self, id: PlanId) -> RangeSet<u32> {
         self.node.plans.replaced(id)
-    }
-
-    /// The tasks of these plans whose results are released, and not here. One for which a task has
-    /// waited in vain counts as broken.
-    fn gone_of(&self, plans: &BTreeSet<PlanId>) -> Vec<(TaskId, Health)> {
-        let mut gone = Vec::new();
-        let plans = plans.iter().take_while(|_| !self.node.storage.releases().known.is_empty());
-        for (id, plan) in plans.filter_map(|&id| Some((id, self.plan(id)?))) {
-            for (index, name) in (0..plan.task_count()).map(|index| (index, plan.name(index))) {
-                if self.is_released(&name) && self.copies(&name).iter().all(|it| it.released) {
-                    let is_lost = self.node.lookup().is_nowhere(&name);
-                    let health = if is_lost { Health::Broken } else { Health::Gone };
-                    gone.push((TaskId { plan: id, index }, health));
-                }
-            }
-        }
-        gone
     }
 
     /// Each with the outline of its inputs. None had finished before the plan was submitted.

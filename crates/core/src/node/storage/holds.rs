@@ -6,7 +6,9 @@ use crate::ids::{NameKey, NodeId, PlanId};
 use crate::ledger::copies::PackCell;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::StorageMut;
+use crate::node::context::Context;
 use crate::node::inspect::{Case, Chances};
+use crate::node::plans::Plans;
 use crate::pack::{Item, Lineage, Manifest};
 use crate::plan::Plan;
 use crate::planted::Bug;
@@ -67,7 +69,7 @@ impl StorageMut<'_> {
                     .map(NameKey::of)
                     .any(|name| nodes.iter().any(|&node| self.cx.ledger.is_pinned(node, name)))
             }
-            Hold::Reader => names.any(|name| self.is_open_input(name, |_| true)),
+            Hold::Reader => names.any(|name| self.plans.is_open_input(self.cx, name, |_| true)),
         }
     }
 
@@ -88,7 +90,9 @@ impl StorageMut<'_> {
             (is_awaited && task.is_none_or(|it| it.closed)
                 || cell.is_unswept() && task.is_some_and(|it| may_run(it))
                 || pinning.iter().any(|&node| ledger.is_pinned(node, name))
-                || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
+                || self
+                    .plans
+                    .is_open_input(self.cx, &item.name, |plan| self.cx.sync.takes_plan(plan)))
                 && !shelf.usable(name).any(stands_in)
         })
     }
@@ -96,16 +100,6 @@ impl StorageMut<'_> {
     fn pinning_nodes(&self) -> Vec<NodeId> {
         let nodes = self.cx.ledger.pinning_nodes().into_iter();
         nodes.filter(|&node| !self.cx.is_retired(node) && !Bug::IgnorePins.is_planted()).collect()
-    }
-
-    /// Whether a task that may yet run, of a plan that `counts`, reads this name.
-    fn is_open_input(&self, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
-        if Bug::IgnoreInputs.is_planted() {
-            return false;
-        }
-        self.plans.all_uses_of(name).any(|(plan, tasks, _)| {
-            counts(plan) && !self.cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
-        }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
     }
 
     /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
@@ -126,6 +120,18 @@ impl StorageMut<'_> {
             self.cx.ledger.task(task).is_none_or(|cell| is_open(cell))
                 && self.acceptance.is_awaited_here(self.cx, self.plans, task, manifest)
         })
+    }
+}
+
+impl Plans {
+    /// Whether a task that may yet run, of a plan that `counts`, reads this name.
+    pub fn is_open_input(&self, cx: &Context, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
+        if Bug::IgnoreInputs.is_planted() {
+            return false;
+        }
+        self.all_uses_of(name).any(|(plan, tasks, _)| {
+            counts(plan) && !cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
+        }) || self.later_readers(cx, name, Plan::is_read_later).next().is_some()
     }
 }
 

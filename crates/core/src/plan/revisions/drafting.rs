@@ -192,7 +192,7 @@ impl<'p> Drafting<'p> {
                         && new == BlockDef { inputs, kind_version, ..block_of(&written) }
                 }
                 Health::Done | Health::Gone => true,
-                Health::Broken | Health::Cancelled => false,
+                Health::Lost | Health::Broken | Health::Cancelled => false,
             })
     }
 

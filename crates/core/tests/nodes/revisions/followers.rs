@@ -3,6 +3,7 @@
 use corvid_core::time::SOL;
 
 use super::*;
+use crate::known_issues::on;
 
 fn meshes(word: &str) -> PlanDef {
     small("p", &[("mesh", word, &[])])
@@ -83,8 +84,7 @@ fn release_and_delete(bench: &mut Bench, name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "left: Ok([1, 2, 0])")]
-fn known_issue_a_followers_input_that_was_released_is_not_made_again() {
+fn a_followers_input_that_was_released_and_deleted_is_made_again() {
     let mut bench = Bench::new();
     bench.link_all();
     let p = bench.submit(0, &meshes("1"));
@@ -93,4 +93,57 @@ fn known_issue_a_followers_input_that_was_released_is_not_made_again() {
     release_and_delete(&mut bench, "mask");
     assert_eq!(revise(&mut bench, 0, p, meshes("2")), Ok([0, 3, 0]));
     finish(&mut bench, [p, q]);
+}
+
+/// A mask of a frame that is then deleted, and a map that reads the mask and `mesh`.
+fn maps(word: &str) -> PlanDef {
+    let file = small("q", &[("mask", "", &["raw/frame"]), ("map", word, &["mask", "mesh"])]);
+    PlanDef { blocks: file.blocks.iter().map(|it| on(0, it.clone())).collect(), ..file }
+}
+
+/// Node 5 has no copy of the mask, and hears that it is released.
+fn release_the_mask_and_delete_its_frame(bench: &mut Bench) {
+    bench.link_all();
+    let release = Command::Release { prefixes: Vec::new(), names: vec!["mask".into()] };
+    bench.command(0, release).unwrap();
+    release_and_delete(bench, "raw/frame");
+    let has_mask = |node: usize| bench.hosts[node].node.locate("mask").is_some();
+    assert_eq!([0, 5].map(has_mask), [true, false]);
+}
+
+#[test]
+fn a_revision_keeps_a_released_result_that_a_waiting_task_holds() {
+    for is_own in [false, true] {
+        let mut bench = Bench::new();
+        bench.link_among(0..5);
+        bench.put(0, "raw/frame", "frame");
+        let meshes = |word| small("p", &[("mesh", word, &["raw/go"])]);
+        let (p, q) = (bench.submit(0, &meshes("1")), bench.submit(0, &maps("1")));
+        assert!(bench.run_until(|it| !it.finals.is_empty()));
+        release_the_mask_and_delete_its_frame(&mut bench);
+        let (plan, file) = if is_own { (q, maps("2")) } else { (p, meshes("2")) };
+        revise(&mut bench, 5, plan, file).unwrap();
+        let is_gone = |it: &Bench| it.hosts.iter().all(|host| host.node.locate("mask").is_none());
+        assert!(!bench.run_until(is_gone), "the mask is deleted, by its own plan: {is_own}");
+        bench.put(0, "raw/go", "go");
+        finish(&mut bench, [p, q]);
+    }
+}
+
+#[test]
+fn a_revision_keeps_a_released_result_that_cannot_be_made_again() {
+    for is_own in [false, true] {
+        let mut bench = Bench::new();
+        bench.link_among(0..5);
+        bench.put(0, "raw/frame", "frame");
+        let (p, q) = (bench.submit(0, &meshes("1")), bench.submit(0, &maps("1")));
+        finish(&mut bench, [p, q]);
+        let pin = Command::Pin { node: NodeId(0), names: vec!["mask".into()], keep: true };
+        bench.command(0, pin).unwrap();
+        release_the_mask_and_delete_its_frame(&mut bench);
+        let (plan, file) = if is_own { (q, maps("2")) } else { (p, meshes("2")) };
+        revise(&mut bench, 5, plan, file).unwrap();
+        finish(&mut bench, [p, q]);
+        assert!(stands_for(&bench, "map").unwrap().starts_with("map@"));
+    }
 }

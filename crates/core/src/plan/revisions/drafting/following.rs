@@ -54,12 +54,12 @@ impl<'p> Drafting<'p> {
             let has_editions = plan.producer(&input).is_some_and(|it| with_editions.contains(&it));
             let input = self.plain(&input);
             let own = self.file.producer(input);
-            if own.is_none() && !has_editions {
-                continue;
-            }
             for version in self.versions.live(input) {
                 match (self.health(version.task), own) {
                     (Some(Health::Gone), Some(task)) => self.remake_own(task),
+                    (Some(Health::Gone | Health::Lost), None) => {
+                        self.take_along(version.task, version.plan)
+                    }
                     (Some(Health::Open), _) if has_editions => {
                         self.take_along(version.task, version.plan)
                     }
