@@ -24,6 +24,16 @@ pub struct OrderId {
     pub number: u32,
 }
 
+/// An order in the name of a start of this node is for one of several rival plans alone.
+const CHOOSER: NodeId = NodeId(u16::MAX - 1);
+
+impl OrderId {
+    /// The id under which it is not passed on to the plan's rivals.
+    pub fn for_one_rival(self) -> Self {
+        Self { start: StartId { node: CHOOSER, ..self.start }, ..self }
+    }
+}
+
 /// Orders are numbered from above this. A cancel with a lower number is from before disk format 1.7, when
 /// a revision gave one just like a planner's.
 pub const UNTOLD_ORDERS: u32 = 1 << 20;
@@ -149,6 +159,19 @@ impl Stops {
         let mut stops = self.clone();
         stops.cancels.0.retain(|it| it.0.node != REPLACER.node);
         if stops.cancels.any_stands() || stops.is_retried() { stops } else { Self::default() }
+    }
+
+    /// The planners' orders that are meant for the plan's file, whichever id that has. Those of the
+    /// releases that knew no rivals are not.
+    pub fn of_file(&self) -> Self {
+        // A replacement settles cancels that must stand in a rival until that is replaced too.
+        let mut stops = if self.replaced_at().is_some() { Self::default() } else { self.clone() };
+        for Tallies(tallies) in [&mut stops.cancels, &mut stops.retries] {
+            tallies.retain(|(start, it)| {
+                start.node < CHOOSER && it.given.max(it.undone) > UNTOLD_ORDERS
+            });
+        }
+        stops
     }
 
     /// Without the cancels that a revision [may have given](UNTOLD_ORDERS).

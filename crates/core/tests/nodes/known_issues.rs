@@ -1,13 +1,11 @@
 //! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
 
-use std::sync::Arc;
-
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Order};
+use corvid_core::io::Command;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, MINUTE};
 
-use crate::bench::{Bench, KIND, NODES};
+use crate::bench::{Bench, NODES};
 use crate::{block, plan};
 
 pub fn on(node: usize, block: BlockDef) -> BlockDef {
@@ -132,28 +130,4 @@ fn full_keepers_spare_released_data_that_an_absent_node_has_pinned() {
     bench.command(5, Command::Pin { node: NodeId(1), names: names(), keep: true }).unwrap();
     bench.command(0, Command::Release { prefixes: vec![], names: names() }).unwrap();
     assert!(!bench.run_until_full(|bench| copies(bench) == 0), "the last copy is gone");
-}
-
-#[test]
-#[should_panic(expected = "the cancel stays with the plan that lost")]
-fn an_order_for_the_losing_id_of_a_file_reaches_the_plan_that_wins() {
-    let mut bench = Bench::new();
-    let [winner, loser] = [(0..5, "1"), (5..NODES, "2")].map(|(nodes, version)| {
-        Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().version = version.into();
-        nodes.clone().for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
-        let blocks = [block("first", 1, &[], false), block("second", 1, &["raw/go"], false)];
-        let blocks = blocks.map(|it| BlockDef { kind_version: version.into(), ..it });
-        bench.submit(nodes.start, &plan(0..4, blocks.into()))
-    });
-    let second = |plan| TaskId { plan, index: 1 };
-    let tasks = vec![second(loser).alone()];
-    bench.command(5, Command::Order { plan: loser, tasks, order: Order::Cancel }).unwrap();
-    bench.link_among(0..5);
-    assert!(bench.run_until(|it| !it.finals.is_empty()));
-    bench.link_all();
-    bench.run_until(|_| false);
-    assert_eq!(bench.hosts[5].node.inspect(0).plans_named("plan"), [winner]);
-    bench.put(0, "raw/go", "go");
-    let has_run = bench.run_until(|it| it.finals.contains(&second(winner)));
-    assert!(!has_run, "the cancel stays with the plan that lost");
 }

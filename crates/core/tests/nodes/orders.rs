@@ -1,5 +1,7 @@
 //! What a planner's calls come to when they are cut short, repeated, or given apart under wrong clocks.
 
+mod rivals;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Reply};
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, StandingId, Values};

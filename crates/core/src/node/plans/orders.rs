@@ -8,6 +8,7 @@ use crate::io::{Order, Refusal, Write};
 use crate::ledger::task::{Orders, Run, TaskCell, Withdrawal};
 use crate::ledger::undoing::{OrderId, Stops};
 use crate::ledger::values::hybrid_timestamp;
+use crate::ledger::{Shard, ShardKey};
 use crate::node::Node;
 use crate::node::access::PlansMut;
 use crate::plan::MAX_PRIORITY;
@@ -36,6 +37,7 @@ impl PlansMut<'_> {
     ) -> Result<(), Refusal> {
         self.check_order(plan, tasks, order)?;
         let id = self.next_order_id();
+        let id = if self.plans.is_contested(plan) { id.for_one_rival() } else { id };
         self.give(plan, tasks, order, id, self.cx.mission_time());
         self.cx.push_soon();
         Ok(())
@@ -59,8 +61,14 @@ impl PlansMut<'_> {
     /// Gives an order that an earlier start began. An amendment keeps its time, so that one which
     /// was given elsewhere since then still outranks it.
     pub fn finish_order(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+        // No plan has been taken up yet, so a rival is known only by its name.
+        let name = self.cx.ledger.header(plan).map(|header| &header.name);
+        let is_contested = self.cx.ledger.shards().any(|(key, shard)| {
+            key != ShardKey::Header(plan)
+                && matches!(shard, Shard::Header(it) if Some(&it.name) == name)
+        });
         let id = self.next_order_id();
-        self.give(plan, tasks, order, id, at);
+        self.give(plan, tasks, order, if is_contested { id.for_one_rival() } else { id }, at);
         self.end_order();
     }
 

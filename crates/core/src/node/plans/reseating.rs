@@ -2,13 +2,10 @@
 //! witnesses by the old rule, and so an id that no other node would. Such a plan is *misseated*. It gets no
 //! vote, and its home launches the file again under the right id, which outvotes it.
 
-use std::ops::Range;
-
 use super::{Known, Plans};
 use crate::fleet::{Fleet, Since};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::Header;
-use crate::ledger::task::{Orders, TaskCell};
 use crate::node::access::PlansMut;
 use crate::node::context::Context;
 use crate::node::signals::Signal;
@@ -91,19 +88,6 @@ impl PlansMut<'_> {
                 self.cx.push_soon();
             }
             self.note_if_reseated(plan);
-        }
-    }
-
-    /// Both plans have the same tasks, and a planner may know only the first one's id.
-    pub(super) fn copy_orders(&mut self, plan: PlanId, right: PlanId, tasks: Range<u32>) {
-        let given = self.cx.ledger.tasks(plan, tasks).filter_map(|(tasks, cell)| {
-            let Orders { ref stops, priority, deadline, .. } = **cell.orders.as_ref()?;
-            let orders =
-                Orders { stops: stops.of_planners(), priority, deadline, ..Orders::default() };
-            (orders != Orders::default()).then(|| (tasks, TaskCell::of_orders(orders)))
-        });
-        for (tasks, fact) in Vec::from_iter(given) {
-            self.cx.ledger.apply(right, tasks, |_, it| it.takes_orders().then(|| fact.clone()));
         }
     }
 }

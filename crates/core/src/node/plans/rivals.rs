@@ -1,6 +1,7 @@
 //! *Rivals* are plans that nodes which could not talk made of one file, or of one repeat, with different
 //! versions of its programs. Their witnesses back only one. Once that has an accepted result, the others
 //! are *outvoted*: their tasks are stopped, no name means them, and their revisions count as its own.
+//! An order that was given where only one was known is for all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -69,10 +70,19 @@ impl Plans {
         tasks: Range<u32>,
     ) -> Vec<(PlanId, Range<u32>)> {
         let Some(winner) = self.outvoted_by(plan) else { return Vec::new() };
-        let (lost, won) = (&self[&plan].plan, &self[&winner].plan);
-        let tasks = tasks.start..tasks.end.min(lost.task_count());
-        let found = BTreeSet::from_iter(tasks.filter_map(|task| won.producer(&lost.name(task))));
-        ranges_of(found).into_iter().map(|tasks| (winner, tasks)).collect()
+        self.namesakes(plan, tasks, winner).into_iter().map(|tasks| (winner, tasks)).collect()
+    }
+
+    /// The tasks of the `other` plan that have the names of these.
+    fn namesakes(&self, plan: PlanId, tasks: Range<u32>, other: PlanId) -> Vec<Range<u32>> {
+        let (own, other) = (&self[&plan].plan, &self[&other].plan);
+        let tasks = tasks.start..tasks.end.min(own.task_count());
+        ranges_of(BTreeSet::from_iter(tasks.filter_map(|task| other.producer(&own.name(task)))))
+    }
+
+    /// Whether a planner must give its id, since its name may yet come to mean another.
+    pub(super) fn is_contested(&self, plan: PlanId) -> bool {
+        self.rivals(plan).any(|it| !self.is_outvoted(it))
     }
 
     /// The plans that the name means.
@@ -133,13 +143,48 @@ impl PlansMut<'_> {
         }
     }
 
+    /// Both plans have the same tasks, and a planner may know only the first one's id.
+    fn copy_orders(
+        &mut self,
+        plan: PlanId,
+        other: PlanId,
+        tasks: Range<u32>,
+        part: fn(&Stops) -> Stops,
+    ) {
+        let given = self.cx.ledger.tasks(plan, tasks).filter_map(|(tasks, cell)| {
+            let Orders { ref stops, priority, deadline, .. } = **cell.orders.as_ref()?;
+            let orders = Orders { stops: part(stops), priority, deadline, ..Orders::default() };
+            (orders != Orders::default()).then(|| (tasks, TaskCell::of_orders(orders)))
+        });
+        for (tasks, fact) in Vec::from_iter(given) {
+            for tasks in self.plans.namesakes(plan, tasks, other) {
+                self.cx.ledger.apply(other, tasks, |_, it| it.takes_orders().then(|| fact.clone()));
+            }
+        }
+    }
+
+    /// In both directions, since these tasks may have come later than the rivals' orders.
+    fn share_with_rivals(&mut self, plan: PlanId, tasks: Range<u32>) {
+        for rival in Vec::from_iter(self.plans.rivals(plan)) {
+            if !self.plans.is_outvoted(rival) && self.plans.share_orders(plan, rival) {
+                self.copy_orders(plan, rival, tasks.clone(), Stops::of_file);
+            }
+            if !self.plans.is_outvoted(plan) && self.plans.share_orders(plan, rival) {
+                for theirs in self.plans.namesakes(plan, tasks.clone(), rival) {
+                    self.copy_orders(rival, plan, theirs, Stops::of_file);
+                }
+            }
+        }
+    }
+
     /// Takes tasks that have changed.
     pub fn review_rivalry(&mut self, plan: PlanId, tasks: Range<u32>) {
         if let Some(&right) = self.plans.rivals.reseated.get(&plan) {
-            self.copy_orders(plan, right, tasks.clone());
+            self.copy_orders(plan, right, tasks.clone(), Stops::of_planners);
         } else if self.plans.rivals(plan).next().is_none() {
             return;
         }
+        self.share_with_rivals(plan, tasks.clone());
         let was_carried = self.plans.is_carried(plan);
         self.note_carried(plan, tasks.clone());
         let fact = |stops| TaskCell::of_orders(Orders { stops, ..Orders::default() });

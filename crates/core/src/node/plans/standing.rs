@@ -237,6 +237,15 @@ impl Standing {
 }
 
 impl Plans {
+    /// Whether both plans can be read, and are no repeats of standing plans that are kept apart.
+    pub(super) fn share_orders(&self, plan: PlanId, rival: PlanId) -> bool {
+        let file = |id| {
+            let repeat = self.get(&id)?.plan.def().repeat();
+            Some(repeat.map(|it| self.standing.file_of(it.standing)))
+        };
+        file(plan).is_some_and(|it| file(rival) == Some(it))
+    }
+
     /// Whether a repeat that has not been made would make the name, and is to come or is not.
     pub fn is_of_unmade_repeat(&self, cx: &Context, name: &str, is_to_come: bool) -> bool {
         self.standing.chains.values().any(|chain| {

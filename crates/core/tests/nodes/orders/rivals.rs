@@ -1,0 +1,72 @@
+//! Orders for a file that has become two plans, under two versions of its kind.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::io::{Command, Order};
+use corvid_core::plan::BlockDef;
+
+use crate::bench::{Bench, KIND, NODES};
+use crate::{block, plan};
+
+/// The plan of the witnesses' side, and that of node 5. The tasks read `raw/1` and `raw/2`.
+fn apart() -> (Bench, [PlanId; 2]) {
+    let mut bench = Bench::new();
+    let plans = [(0..5, "1"), (5..NODES, "2")].map(|(nodes, version)| {
+        Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().version = version.into();
+        nodes.clone().for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+        let tasks = BlockDef { kind_version: version.into(), ..block("t", 2, &["raw/{i}"], false) };
+        bench.submit(nodes.start, &plan(0..4, vec![tasks]))
+    });
+    (bench, plans)
+}
+
+fn give(bench: &mut Bench, plan: PlanId, tasks: Range<u32>, order: Order) {
+    bench.command(5, Command::Order { plan, tasks: vec![tasks], order }).unwrap();
+}
+
+fn runs(bench: &mut Bench, plan: PlanId, index: u32) -> bool {
+    bench.put(0, &format!("raw/{}", index + 1), "go");
+    bench.run_until(|it| it.finals.contains(&TaskId { plan, index }))
+}
+
+fn meet(bench: &mut Bench) {
+    bench.link_all();
+    bench.run_until(|_| false);
+}
+
+#[test]
+fn an_order_for_the_losing_id_of_a_file_reaches_the_plan_that_wins() {
+    let (mut bench, [winner, loser]) = apart();
+    give(&mut bench, loser, 1..2, Order::Cancel);
+    give(&mut bench, loser, 1..2, Order::Priority(9));
+    bench.link_among(0..5);
+    assert!(runs(&mut bench, winner, 0));
+    meet(&mut bench);
+    assert_eq!(bench.hosts[5].node.inspect(0).plans_named("plan"), [winner]);
+    assert!(!runs(&mut bench, winner, 1), "the cancel stays with the plan that lost");
+    let cell = bench.hosts[0].node.ledger().task(TaskId { plan: winner, index: 1 }).unwrap();
+    assert_eq!(cell.orders.as_ref().unwrap().priority.unwrap().1, 9);
+    give(&mut bench, winner, 1..2, Order::Retry);
+    assert!(runs(&mut bench, winner, 1));
+}
+
+#[test]
+fn a_planner_who_sees_both_ids_cancels_one_alone_and_an_earlier_cancel_stands() {
+    for is_interrupted in [false, true] {
+        let (mut bench, [chosen, other]) = apart();
+        give(&mut bench, other, 1..2, Order::Cancel);
+        meet(&mut bench);
+        if is_interrupted {
+            let (tasks, order) = (std::iter::once(0..2).collect(), Order::Cancel);
+            bench.command(5, Command::BeginOrder { plan: other, tasks, order }).unwrap();
+        } else {
+            give(&mut bench, other, 0..2, Order::Cancel);
+        }
+        bench.restart(5, bench.hosts[5].disk.clone());
+        meet(&mut bench);
+        assert!(runs(&mut bench, chosen, 0), "both are cancelled");
+        assert!(!runs(&mut bench, chosen, 1), "the cancel stays with the plan that lost");
+    }
+}
