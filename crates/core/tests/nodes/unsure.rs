@@ -254,3 +254,17 @@ fn a_whole_run_wins_though_its_node_then_cuts_two_at_the_same_byte() {
     assert!(bench.hosts[0].node.inspect(0).is_flagged(task));
     assert_eq!(bench.accepted[&task].hash, whole, "one node outvotes its whole run");
 }
+
+#[test]
+fn another_node_has_a_turn_at_a_task_of_which_one_has_cut_every_output() {
+    let (mut bench, task) = waiting(None);
+    for node in 0..5 {
+        bench.cut(node, 5);
+    }
+    bench.put(5, "raw/go", "go");
+    assert_eq!([(); 5].map(|()| run(&mut bench, true)), [5; 5]);
+    assert!(!bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+    bench.link_all();
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task), "one node's fault has failed the task");
+}

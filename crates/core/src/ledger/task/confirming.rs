@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{Marks, Run, TaskCell};
 use crate::ids::{NodeId, RunId};
 
-/// A task whose runs keep differing is given up on after this many.
+/// A task whose runs keep differing is given up on after so many nodes, and by one node after so many runs.
 const MOST_RESULTS: usize = 5;
 
 impl TaskCell {
@@ -73,10 +73,12 @@ impl TaskCell {
         }
         let whole = self.results().filter(|it| !self.lacks_input(it.id));
         let mut makers: SmallVec<[NodeId; 4]> = whole.map(|it| it.id.start.node).collect();
-        if verify || self.lone_unsure_maker().is_none() {
-            makers.dedup();
+        let wanted = (usize::from(self.mismatches) + 1).max(2);
+        if !verify && self.lone_unsure_maker().is_some() {
+            return makers.len() < wanted;
         }
-        makers.len() < (usize::from(self.mismatches) + 1).clamp(2, MOST_RESULTS)
+        makers.dedup();
+        makers.len() < wanted.min(MOST_RESULTS)
     }
 
     /// Whether it is skipped, and none of its earlier runs can do in place of those that it will not get.
@@ -94,7 +96,10 @@ impl TaskCell {
 
     /// Whether this node has given a result, and one more from it would count.
     pub fn may_repeat_on(&self, node: NodeId, verify: bool) -> bool {
-        !verify && self.lone_unsure_maker() == Some(node) && self.lacks_result(verify)
+        !verify
+            && self.lone_unsure_maker() == Some(node)
+            && usize::from(self.mismatches) < MOST_RESULTS
+            && self.lacks_result(verify)
     }
 
     /// Whether a result of this node's is in the way of another run there.
