@@ -3,6 +3,7 @@
 //! No node can tell that by itself. A released result may have been spared elsewhere, a copy may have
 //! left a node before it was retired, and a planner may have put data under the name of a repeat that was
 //! never made. So a doubt only begins a search, and a task is stuck once that has found nothing.
+//! Any other node seeks only the raw data that it once had, and whose keepers are all retired.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use super::Node;
 use super::inspect::Inspector;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::time::{Millis, SECOND, SOL};
+use crate::time::{MINUTE, Millis, SECOND, SOL};
 
 /// The waiting tasks' inputs are gone through without end, so many at a time and this often at most.
 const INPUTS_A_TURN: usize = 1024;
@@ -19,11 +20,16 @@ const TURN_GAP: Millis = 10 * SECOND;
 const IDLE_DOUBTS: usize = 64;
 /// Each that has proved right allows this many more to be open.
 const DOUBTS_A_LOSS: usize = 64;
+/// Counting lost packs takes a pass over all copy tokens. A retirement has it done at once.
+const COUNT_GAP: Millis = 30 * MINUTE;
 
 #[derive(Debug, Default)]
 pub struct Seeking {
     walks: BTreeMap<PlanId, Walk>,
     next_turn: Millis,
+    knows_of_loss: bool,
+    /// The period of the local clock in which that was worked out, and how many nodes were retired.
+    counted: (u64, usize),
 }
 
 #[derive(Debug, Default)]
@@ -46,8 +52,12 @@ impl Node {
         self.seeking.next_turn = self.cx.now + TURN_GAP;
         let open = self.plans.open_ids();
         self.seeking.walks.retain(|plan, _| open.binary_search(plan).is_ok());
-        let led =
-            self.plans.open_in_turn(self.cx.mission_time()).filter(|it| it.1.home == self.cx.me);
+        let basis = (self.cx.now / COUNT_GAP, self.cx.ledger.retired().count());
+        if std::mem::replace(&mut self.seeking.counted, basis) != basis {
+            self.seeking.knows_of_loss = !self.inspect(self.cx.now).lost_packs().is_empty();
+        }
+        let led = self.plans.open_in_turn(self.cx.mission_time());
+        let led = led.filter(|it| self.seeking.knows_of_loss || it.1.home == self.cx.me);
         let led = Vec::from_iter(led.map(|(plan, _)| plan));
         for &plan in &led {
             let mut walk = self.seeking.walks.remove(&plan).unwrap_or_default();
@@ -112,6 +122,7 @@ impl Inspector<'_> {
                 || self.lost_with(&name).is_some()
         };
         let is_doubted = match plans.supplier(task.plan, &name) {
+            maker if known.home != cx.me => maker.is_none() && self.lost_with(&name).is_some(),
             Some(maker) => cx.is_closed(maker) && self.is_released(&name),
             None => {
                 plans.is_of_unmade_repeat(cx, &name, false)

@@ -199,7 +199,6 @@ fn is_reader_stuck_with_home(home: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "only the home looks for it")]
 fn an_unsealed_frame_is_called_lost_though_the_home_never_had_it() {
     assert!(is_reader_stuck_with_home(ROVER));
     assert!(is_reader_stuck_with_home(2), "only the home looks for it");
