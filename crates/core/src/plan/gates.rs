@@ -106,8 +106,13 @@ impl Block {
         self.input_count.saturating_sub(hidden)
     }
 
+    /// How many inputs the result depends on. That of a rating decides only when the task runs.
+    pub fn telling_inputs(&self) -> u32 {
+        self.input_count.saturating_sub(self.rating().is_some().into())
+    }
+
     /// The positions of the inputs that a task cannot do without. Of any before them it needs one.
     pub fn needed_inputs(&self) -> std::ops::Range<u32> {
-        (if self.gather { self.shown_inputs() } else { 0 })..self.input_count
+        (if self.gather { self.shown_inputs() } else { 0 })..self.telling_inputs()
     }
 }

@@ -20,18 +20,25 @@ struct Seen<'a> {
     run: RunId,
     print: Print,
     stored: Option<(Hash, &'a Lineage)>,
+    /// Its print had it done without the input of its priority, if it has one and is stored.
+    unrated: Option<Print>,
 }
 
 impl Seen<'_> {
     fn had_the_inputs_of(&self, other: &Self) -> bool {
         match self.stored.zip(other.stored) {
+            _ if self.differs_by_rating(other) || other.differs_by_rating(self) => true,
             Some(((_, a), (_, b))) => a.inputs == b.inputs,
             None => self.print.inputs == other.print.inputs,
         }
     }
 
+    fn differs_by_rating(&self, other: &Self) -> bool {
+        self.unrated.is_some_and(|it| it.inputs == other.print.inputs && it != self.print)
+    }
+
     fn equals(&self, other: &Self) -> bool {
-        self.print.matches(other.print)
+        self.print.bytes.matches(other.print.bytes)
             && self.stored.zip(other.stored).is_none_or(|(a, b)| a.0 == b.0)
             && self.had_the_inputs_of(other)
     }
@@ -50,13 +57,29 @@ impl AcceptanceMut<'_> {
         if shelf.copies(name).len() + ledger.deleted_runs(task).count() < 2 {
             return;
         }
+        let block = self.plans.plan_of(task).map(|known| known.plan.block(task.index));
+        let rating = block.filter(|it| it.rating().is_some()).map(|it| it.telling_inputs());
         let stored = shelf.copies(name).iter().filter_map(|&place| {
             let item = shelf.item(place);
             let (hash, made) = (item.blob.hash, item.lineage().filter(|it| it.task == task)?);
-            Some(Seen { run: made.run, print: Print::of(hash, made), stored: Some((hash, made)) })
+            let unrated = rating.and_then(|position| {
+                let mut made = made.clone();
+                *made.inputs.get_mut(position as usize)? = Hash::VOID;
+                Some(Print::of(hash, &made))
+            });
+            Some(Seen {
+                run: made.run,
+                print: Print::of(hash, made),
+                stored: Some((hash, made)),
+                unrated,
+            })
         });
-        let deleted =
-            ledger.deleted_runs(task).map(|(run, print)| Seen { run, print, stored: None });
+        let deleted = ledger.deleted_runs(task).map(|(run, print)| Seen {
+            run,
+            print,
+            stored: None,
+            unrated: None,
+        });
         let runs = Vec::from_iter(stored.chain(deleted));
         let mut facts = TaskCell::default();
         for seen in &runs {

@@ -137,7 +137,13 @@ impl Chances {
 
     pub fn stage(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
         let Some(cell) = cell else { return Stage::Unknown };
-        if cell.ends_skipped(case.block.is_some_and(|block| block.verify)) {
+        let is_lost = |run: &Run| {
+            !run.marks.has(Marks::SAVED)
+                && (run.marks.has(Marks::PASSED_OVER) || self.retired.contains(&run.id.start.node))
+        };
+        if cell.ends_skipped(case.block.is_some_and(|block| block.verify))
+            || cell.skipped() && cell.results().all(is_lost)
+        {
             return Stage::Skipped;
         }
         match (self.dead_end(case, cell), cell.phase()) {

@@ -186,7 +186,7 @@ impl Inspector<'_> {
     }
 
     fn void_input(&self, task: TaskId, plan: &Plan) -> Option<String> {
-        let count = plan.block(task.index).input_count.min(SEARCHED_INPUTS);
+        let count = plan.block(task.index).telling_inputs().min(SEARCHED_INPUTS);
         let mut inputs = (0..count).map(|position| plan.input(task.index, position));
         inputs.find(|name| self.is_void(name))
     }

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::ledger::lost::Search;
 use crate::node::access::{Lookup, NamesMut};
+use crate::node::signals::Signal;
 use crate::node::storage::Place;
-use crate::pack::Manifest;
+use crate::pack::{Item, Manifest};
 use crate::sync::sweeps::Ticket;
 
 #[derive(Debug, Default)]
@@ -63,6 +64,11 @@ impl NamesMut<'_> {
         };
         let names = pack.raw().map(|item| &*item.name).filter(is_missed).map(Box::from).collect();
         self.cx.ledger.add_sought(pack.id, self.cx.me, names, Search::Begun);
+        for task in pack.items.iter().filter_map(Item::task) {
+            if self.cx.ledger.task(task).is_some_and(|cell| cell.skipped()) {
+                self.cx.signal(Signal::TasksChanged(task.plan, task.alone()));
+            }
+        }
     }
 
     pub fn sought_changed(&mut self, pack: PackId, by: NodeId) {

@@ -76,7 +76,9 @@ impl Lookup<'_> {
     /// Whether the run did without an input that is no longer void.
     pub fn is_short(self, run: &Lineage) -> bool {
         let Some(known) = self.plans.plan_of(run.task) else { return false };
-        let mut inputs = known.plan.inputs(run.task.index).into_iter().zip(&run.inputs);
+        let telling = known.plan.block(run.task.index).telling_inputs() as usize;
+        let mut inputs =
+            known.plan.inputs(run.task.index).into_iter().zip(&run.inputs).take(telling);
         inputs.any(|(name, hash)| *hash == Hash::VOID && !self.is_void(run.task.plan, &name))
     }
 
@@ -233,7 +235,7 @@ impl NamesMut<'_> {
         let exists = |at| !self.lookup().is_void(task.plan, &plan.input(task.index, at));
         let block = plan.block(task.index);
         let mut needed = block.needed_inputs();
-        let can_run = (has_input || block.gather)
+        let can_run = (has_input || needed != (0..block.input_count))
             && (needed.start == 0 || (0..needed.start).any(exists))
             && needed.all(exists);
         if can_run == skipped {
@@ -272,7 +274,7 @@ impl NamesMut<'_> {
     /// The runs that did without this input, among those that are here or posted, and the one that was accepted.
     fn runs_without(&self, task: TaskId, position: u32) -> Vec<RunId> {
         let (plan, shelf) = (&self.plans[&task.plan].plan, self.storage.shelf());
-        if !plan.block(task.index).gather {
+        if position >= plan.block(task.index).needed_inputs().start {
             return Vec::new();
         }
         let here = shelf.usable(NameKey::of(&plan.name(task.index)));

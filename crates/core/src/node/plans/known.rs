@@ -40,7 +40,7 @@ pub struct Known {
     pub presence: FxHashMap<u32, Presence>,
     /// The batches that still have a task to accept.
     pub open_batches: BTreeSet<u32>,
-    /// For each gathering task, the positions of the inputs that will never exist.
+    /// For each task that does without inputs which will never exist, their positions.
     voids: FxHashMap<u32, BTreeSet<u32>>,
     /// Those of them that are left with nothing to gather.
     emptied: BTreeSet<u32>,
@@ -222,8 +222,8 @@ impl Known {
     fn inputs_by(&self, presence: Option<&Presence>, index: u32, block: &Block) -> Inputs {
         let count =
             presence.map_or(0, |presence| presence.counts.get((index % BATCH_TASKS) as usize));
-        let voids = if block.gather { self.voids.get(&index).map_or(0, BTreeSet::len) } else { 0 };
-        let has_none = voids > 0 && voids as u32 == block.shown_inputs();
+        let voids = self.voids.get(&index).map_or(0, BTreeSet::len);
+        let has_none = voids > 0 && self.emptied.contains(&index);
         if (count & !LEAD) + voids as u32 == block.input_count && !has_none {
             if self.held_back.contains(&index) { Inputs::Lead } else { Inputs::All }
         } else if count & LEAD != 0 || voids > 0 && self.is_void(index, block.lead) {
@@ -306,7 +306,7 @@ impl Known {
         inputs.filter(move |&(_, position)| !self.is_void(index, position))
     }
 
-    /// Takes an input away from gathering tasks, even if it is `counted` as here.
+    /// Takes an input away from tasks that can do without it, even if it is `counted` as here.
     pub fn do_without(&mut self, tasks: Range<u32>, position: u32, counted: bool) {
         if counted {
             self.count_input(tasks.clone(), position, false);
@@ -315,10 +315,12 @@ impl Known {
         if position == block.lead {
             self.bare_batches.extend(tasks.start / BATCH_TASKS..tasks.end.div_ceil(BATCH_TASKS));
         }
-        let all = block.shown_inputs() as usize;
+        let gathered = block.needed_inputs().start;
         let emptied = |&index: &u32| {
             let voids = self.voids.entry(index).or_default();
-            voids.insert(position) && voids.len() == all
+            voids.insert(position)
+                && position < gathered
+                && voids.len() - voids.range(gathered..).count() == gathered as usize
         };
         self.emptied.extend(tasks.filter(emptied));
     }

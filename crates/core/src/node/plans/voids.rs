@@ -1,14 +1,14 @@
 //! What becomes of the tasks whose inputs will never exist.
 //!
 //! A name is *void* if a seal leaves it out, or if the task that would make it is skipped. A task
-//! with a void input is skipped, unless it gathers: then it runs on the rest. A name that
-//! turns up all the same is *late*, and what was done for want of it is undone.
+//! with a void input is skipped, unless it gathers that or takes only its priority from it: then it runs on
+//! the rest. A name that turns up all the same is *late*, and what was done for want of it is undone.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::ids::{NameKey, PlanId};
-use crate::ledger::task::{Skip, TaskCell};
+use crate::ids::{NameKey, PlanId, TaskId};
+use crate::ledger::task::{Marks, Skip, TaskCell};
 use crate::node::access::PlansMut;
 use crate::node::signals::Signal;
 
@@ -66,10 +66,33 @@ impl PlansMut<'_> {
             self.cx.signal(Signal::DidWithoutInput);
         }
         for tasks in concerned {
+            self.pass_over_lost_runs(plan, tasks.clone());
             self.cx.signal(Signal::Unskipped(plan, tasks));
         }
         for name in &names {
             self.void(name, only);
+        }
+    }
+
+    /// Says which unsaved results of these tasks this node has lost, if they are skipped. Of any other
+    /// task a claim does that.
+    fn pass_over_lost_runs(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let (shelf, mut lost) = (self.storage.shelf(), Vec::new());
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|it| it.1.skipped()) {
+            let own = cell.results().filter(|run| run.id.start.node == self.cx.me);
+            for run in own.filter(|run| !run.marks.has(Marks::SAVED | Marks::PASSED_OVER)) {
+                for task in tasks.clone().map(|index| TaskId { plan, index }) {
+                    let Some(known) = self.plans.plan_of(task) else { continue };
+                    let copies = shelf.usable(NameKey::of(&known.plan.name(task.index)));
+                    let mut here = copies.filter_map(|place| shelf.item(place).lineage());
+                    if !here.any(|made| (made.task, made.run) == (task, run.id)) {
+                        lost.push((task, run.id));
+                    }
+                }
+            }
+        }
+        for (task, run) in lost {
+            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::PASSED_OVER));
         }
     }
 

@@ -35,7 +35,12 @@ pub fn awaits_rating(block: &Block, cell: &TaskCell) -> bool {
 }
 
 /// Takes the findings and the empty results out of a job's inputs.
-fn screened(mut job: Job, block: &Block, is_synthetic: impl Fn(&str) -> bool) -> Job {
+fn screened(
+    mut job: Job,
+    block: &Block,
+    is_rated: bool,
+    is_synthetic: impl Fn(&str) -> bool,
+) -> Job {
     let has_empty = |job: &Job| job.inputs.iter().any(|(_, extent)| extent.blob.is_empty_result());
     if !has_empty(&job) && block.shown_inputs() == block.input_count && !block.is_optional() {
         return job;
@@ -49,7 +54,8 @@ fn screened(mut job: Job, block: &Block, is_synthetic: impl Fn(&str) -> bool) ->
             file: job.files.remove(&job.inputs.len()),
         })
     };
-    let rating = block.rating().and_then(|rating| Some((take_last()?, rating.clone())));
+    let rating =
+        block.rating().filter(|_| is_rated).and_then(|rating| Some((take_last()?, rating.clone())));
     let gate = block.gate().and_then(|gate| Some((take_last()?, gate.clone())));
     // A priority decides when a task runs, and never whether.
     let rating = rating.filter(|(finding, _)| !finding.extent.blob.is_empty_result());
@@ -71,7 +77,8 @@ fn screened(mut job: Job, block: &Block, is_synthetic: impl Fn(&str) -> bool) ->
 impl WorkMut<'_> {
     pub(super) fn screened(&self, job: Job, block: &Block) -> Job {
         let task = job.task;
-        screened(job, block, |input| self.is_synthetic(input, task))
+        let is_rated = !self.plans[&task.plan].is_void(task.index, block.telling_inputs());
+        screened(job, block, is_rated, |input| self.is_synthetic(input, task))
     }
 
     fn is_synthetic(&self, input: &str, reader: TaskId) -> bool {

@@ -102,7 +102,6 @@ fn another_plans_gather_is_stuck_though_the_tasks_own_plan_is_over() {
 }
 
 #[test]
-#[should_panic(expected = "it stays local")]
 fn a_task_is_skipped_whose_only_run_was_heard_of_and_lost_with_its_frame() {
     let mut bench = Bench::new();
     let plan = bench.submit(ROVER, &plan(0..4, vec![on(ROVER, block("t", 1, &["raw/1"], false))]));

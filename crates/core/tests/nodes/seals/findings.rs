@@ -30,7 +30,6 @@ fn a_gather_without_its_finding_stays_skipped_though_an_input_turns_up() {
 }
 
 #[test]
-#[should_panic(expected = "a priority decides whether it runs")]
 fn a_task_runs_though_a_seal_rules_out_the_input_of_its_priority() {
     let mut bench = Bench::new();
     bench.link_all();
@@ -44,4 +43,36 @@ fn a_task_runs_though_a_seal_rules_out_the_input_of_its_priority() {
     let stage = bench.hosts[0].node.inspect(0).stage(task);
     assert_ne!(stage, Stage::Skipped, "a priority decides whether it runs");
     assert_eq!(stage, Stage::Accepted);
+}
+
+#[test]
+fn runs_with_and_without_the_input_of_their_priority_confirm_each_other() {
+    for gather in [false, true] {
+        let mut bench = lose_a_frame_unnoticed();
+        let mut mesh = BlockDef { gather, ..block("mesh", 1, &["raw/2", "raw/1"], true) };
+        mesh.keys.insert(BlockKey::PriorityFrom(Rating {
+            field: "score".into(),
+            least: 5,
+            most: 5,
+        }));
+        let task = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
+        bench.slow_jobs = true;
+        assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
+        let runner = |it: &Bench| it.hosts.iter().position(|host| !host.jobs.is_empty());
+        assert!(bench.run_until(|it| runner(it).is_some()), "it is skipped");
+        let first = runner(&bench).unwrap();
+        bench.link_all();
+        bench.wait(corvid_core::time::MINUTE);
+        bench.drain();
+        bench.finish(first, false);
+        bench.slow_jobs = false;
+        assert!(bench.run_until(|it| it.finals.contains(&task)));
+        rest(&mut bench);
+        let view = bench.hosts[0].node.inspect(0);
+        let last = Vec::from_iter(
+            view.copies("mesh/1").iter().map(|it| it.item.lineage().unwrap().inputs[1]),
+        );
+        assert!(last.len() == 2 && last[0] != last[1], "{last:?}");
+        assert!(!view.is_flagged(task) && view.choose("mesh/1", None).is_ok());
+    }
 }
