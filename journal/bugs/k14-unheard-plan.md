@@ -11,6 +11,9 @@ It was a stated limit of the manual. It is fixed where any copy is left, and ope
 **What is left.** If every holder deletes before any hears of the plan, the bytes are gone. To rule that out, a keeper would have to hear from every node after the release, since any could have taken a plan. One absent
 rover would then stop all deletion, against promise 4, and landers would fill up and refuse raw data. Nor could it help a plan that is submitted just afterwards. The tasks wait, since the data can be put again, and `why` says that it was released.
 
+**Why no rule ends it on a full disk.** Let a keeper be full of released data when new raw data comes, and let one rover be away. In one history that rover has pinned some of the data, and in the other it has not.
+The keeper sees the same in both. If it deletes, it loses pinned data in the first. If it does not, it refuses raw data for nothing in the second, and for good if the rover is dead.
+
 **Cost.** The new pack stays until it is released again.
 
 **Tests.** `keeping::a_plan_that_the_keepers_hear_of_too_late_gets_any_copy_that_is_left`, and what is left in `keeping::known_issues`.

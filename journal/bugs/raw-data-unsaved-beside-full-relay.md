@@ -1,10 +1,15 @@
 # Raw data stays unsaved on a rover whose only peer is a relay with room
 
-**Open.** Swarm seed 3077100039 showed it at d5aee4c0, and has since shifted. A rover and a relay of 400 MB were alone for 96 hours. The relay held 253 MB and offered no room, so a dataset of 1 MB kept its one copy. Nothing was lost.
+Swarm seed 3077100039 showed it at d5aee4c0, and has since shifted. A rover and a relay of 400 MB were alone for 96 hours. The relay held 253 MB and offered no room, so a dataset of 1 MB kept its one copy. Nothing was lost.
 
 A relay takes at most five eighths of its disk from the surface. It keeps the rest for results, requests and what an archive sends, since it cannot delete raw data until an archive has that.
 The swarm's check expects it to keep only a twentieth.
 
-No fix was tried. A relay that filled up with raw data would block the very things for which that room is kept.
+**Fix.** That room is kept only while the fleet has an archive that is not retired. Without one, data that is short of a copy may take all but a twentieth of a relay, as of a lander.
+`a_rover_saves_all_that_would_fit_on_its_only_relay` was the expected failure, and now also fills nine tenths.
 
-**Test.** `known_issue_a_rover_saves_all_that_would_fit_on_its_only_relay` is expected to fail.
+**Cost.** Such a relay has less room for fetches that cross it.
+
+**Open, with an archive.** The relay cannot delete a second copy until two other nodes keep it, which may be never. If it gave all its room away, nothing could cross it again, and the archive's copies could repair no loss on the surface.
+While the archive is away, the relay cannot tell that future from one in which the room is never needed. So some room must stay closed, though the three eighths are a choice: one is for those repairs, and two for results and fetches.
+`known_issue_it_does_so_while_an_archive_is_out_of_reach` is expected to fail.

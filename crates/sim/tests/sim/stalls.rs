@@ -171,12 +171,21 @@ fn known_issue_a_lone_result_on_a_disputed_input_is_never_announced() {
 }
 
 #[test]
+fn a_rover_saves_all_that_would_fit_on_its_only_relay() {
+    save_on_a_relay(Script::new(), 28);
+    save_on_a_relay(Script::new(), 36);
+}
+
+#[test]
 #[should_panic(expected = "is not saved")]
-fn known_issue_a_rover_saves_all_that_would_fit_on_its_only_relay() {
-    let mut world =
-        Script::new().rovers(1, "64 GB").nodes("relay", 1, "storage = '400 MB'").start();
+fn known_issue_it_does_so_while_an_archive_is_out_of_reach() {
+    save_on_a_relay(Script::new().nodes("archive", 1, "storage = '1 TB'"), 28);
+}
+
+fn save_on_a_relay(others: Script, items: usize) {
+    let mut world = others.rovers(1, "64 GB").nodes("relay", 1, "storage = '400 MB'").start();
     let [rover, relay] = world.ids(["rover-1", "relay-1"]);
-    let names = Vec::from_iter((0..28).map(|item| format!("raw/{item}")));
+    let names = Vec::from_iter((0..items).map(|item| format!("raw/{item}")));
     world.connect(rover, relay, FAST);
     for name in &names {
         world.put_now(rover, name, 10 * MB).unwrap();

@@ -21,7 +21,8 @@ use crate::record::RecordKey;
 pub struct Custody {
     /// The two highest roles in the fleet, highest first. Copies drain until they get there.
     final_roles: [Role; 2],
-    rests_on_relays: bool,
+    /// The landers and archives that still serve, relays apart.
+    pub stations: usize,
 
     /// Packs that some peer may need from this node.
     pub outbound: BTreeSet<PackId>,
@@ -39,7 +40,7 @@ impl Custody {
     pub fn new(fleet: &Fleet) -> Self {
         Self {
             final_roles: final_roles(fleet, &[]),
-            rests_on_relays: rests_on_relays(fleet, &[]),
+            stations: stations(fleet, &[]),
 
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
@@ -56,7 +57,7 @@ impl Custody {
         let mut roles = cell.keepers().map(|keeper| fleet.role(keeper));
         let (first, second) = (roles.next(), roles.next());
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
-            && (self.rests_on_relays || !cell.keepers().any(|keeper| fleet.is_relay(keeper)))
+            && (self.stations < 2 || !cell.keepers().any(|keeper| fleet.is_relay(keeper)))
     }
 
     pub fn highest_role(&self) -> Role {
@@ -84,9 +85,9 @@ fn final_roles(fleet: &Fleet, retired: &[NodeId]) -> [Role; 2] {
     [0, 1].map(|rank| roles.get(rank).copied().unwrap_or(Role::Rover))
 }
 
-fn rests_on_relays(fleet: &Fleet, retired: &[NodeId]) -> bool {
+fn stations(fleet: &Fleet, retired: &[NodeId]) -> usize {
     let serving = fleet.ids().filter(|node| !retired.contains(node));
-    serving.filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it)).count() < 2
+    serving.filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it)).count()
 }
 
 impl Storage {
@@ -331,7 +332,7 @@ impl StorageMut<'_> {
     /// Copies drain to the highest roles among the nodes that still serve.
     pub fn note_retired(&mut self, retired: &[NodeId]) {
         self.storage.custody.final_roles = final_roles(&self.cx.fleet, retired);
-        self.storage.custody.rests_on_relays = rests_on_relays(&self.cx.fleet, retired);
+        self.storage.custody.stations = stations(&self.cx.fleet, retired);
     }
 
     pub(super) fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {

@@ -24,8 +24,10 @@ const LIKE_PACKS: u64 = 16;
 const RESULTS_SHARE: u64 = 20;
 /// One part in this many of an archive is kept for deliveries and fetches.
 const REQUESTS_SHARE: u64 = 4;
-/// One part in this many of a relay is open to no guests but those that are short of a copy.
-const RELAYED_REPAIRS_SHARE: u64 = 4;
+/// One part in this many of a relay is open to no repairs but those that an archive sends.
+const ARCHIVES_SHARE: u64 = 8;
+/// In a fleet with no lander or archive, a relay tries to keep one part in this many open to repairs.
+const CRAMPED_RELAY_SHARE: u64 = 4;
 /// One part in this many is left for the metadata store, which grows between measurements.
 const GROWTH_SHARE: u64 = 200;
 #[derive(Debug, Default)]
@@ -67,11 +69,6 @@ impl Tenant {
     pub fn is_own(self) -> bool {
         matches!(self, Self::Asked | Self::Output | Self::Instrument)
     }
-}
-
-fn kept_for_repairs(cx: &Context, node: NodeId) -> u64 {
-    let bytes = if cx.fleet.is_relay(node) { cx.fleet.node(node).storage_bytes } else { 0 };
-    bytes / RELAYED_REPAIRS_SHARE
 }
 
 impl Storage {
@@ -158,13 +155,21 @@ impl Storage {
         bytes.min(self.capacity(cx) / AWAITED_SHARE)
     }
 
-    /// Whether this is a lander or archive whose kept packs fill the room that its own results need.
+    /// Whether this is a lander or archive whose kept packs fill the room that its results or repairs need.
     /// Copy tokens drain to it, so nothing else would ever take them off it.
     pub fn is_crowded_out(&self, cx: &Context) -> bool {
         cx.spec().role > Role::Rover
             && self.awaited_room(cx) > 0
             && !self.is_roomy(cx)
             && self.room_for(cx, Tenant::Repair) <= self.awaited_beyond_reserve(cx)
+            || self.is_cramped_relay(cx)
+    }
+
+    /// Whether this is a relay that has little room left for repairs, and on which tokens come to rest.
+    fn is_cramped_relay(&self, cx: &Context) -> bool {
+        cx.fleet.is_relay(cx.me)
+            && self.custody.stations == 0
+            && self.room_for(cx, Tenant::Repair) < self.capacity(cx) / CRAMPED_RELAY_SHARE
     }
 
     /// The reserve has a share for results already.
@@ -187,18 +192,32 @@ impl Storage {
                 || cx.fleet.role(node) == Role::Archive && is_half_full())
     }
 
+    /// The part of a node's reserve that guests may take if they are short of a copy. With no archive to
+    /// carry anything for, a relay keeps no more from them than a lander does.
+    fn open_to_repairs(&self, cx: &Context, node: NodeId, reserve: u64) -> u64 {
+        match self.custody.highest_role() {
+            _ if !cx.fleet.is_relay(node) => 0,
+            Role::Archive => reserve / 2,
+            _ => reserve - 2 * (reserve / RESULTS_SHARE),
+        }
+    }
+
     /// How much of the room that a node offers for repairs is closed to data that only presses its
     /// sender. With the reserve, it is half of what an archive keeps for deliveries and fetches.
     pub fn closed_to_relief(&self, cx: &Context, node: NodeId) -> u64 {
         let spec = cx.fleet.node(node);
         let bytes = if spec.role == Role::Archive { spec.storage_bytes } else { 0 };
-        bytes / (2 * REQUESTS_SHARE) - bytes / RESULTS_SHARE + kept_for_repairs(cx, node)
+        bytes / (2 * REQUESTS_SHARE) - bytes / RESULTS_SHARE
+            + self.open_to_repairs(cx, node, spec.storage_bytes / 2)
     }
 
     /// How much of it is closed even to this node's repairs. A relay keeps what it gets until an archive
     /// takes it, which may be never. Only what an archive sends is sure to leave it again.
     pub fn closed_to_repairs(&self, cx: &Context, node: NodeId) -> u64 {
-        if cx.spec().role == Role::Archive { 0 } else { kept_for_repairs(cx, node) / 2 }
+        let is_kept = cx.fleet.is_relay(node)
+            && self.custody.highest_role() == Role::Archive
+            && cx.spec().role != Role::Archive;
+        if is_kept { cx.fleet.node(node).storage_bytes / ARCHIVES_SHARE } else { 0 }
     }
 
     /// A quick answer for the usual lander, which is far from full.
@@ -229,7 +248,7 @@ impl Storage {
                 (self.reserve(cx) / 4).max(self.kept_for_requests(cx).saturating_sub(share))
             }
             Tenant::GuestResult => above_guests.max(self.kept_for_requests(cx)),
-            Tenant::Repair => above_guests - kept_for_repairs(cx, cx.me).min(above_guests / 2),
+            Tenant::Repair => above_guests - self.open_to_repairs(cx, cx.me, above_guests),
             Tenant::Overflow => {
                 above_guests.min(self.fetch_margin(cx) + cx.spec().storage_bytes / UNSHARED_SHARE)
             }

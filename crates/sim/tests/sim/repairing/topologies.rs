@@ -52,7 +52,8 @@ fn short_of_copies(seed: u64) -> Result<Vec<String>, Box<dyn Error>> {
 #[test]
 fn saved_data_ends_on_two_disks_though_the_last_lander_is_retired() -> Outcome {
     let seeds = if std::env::var_os("CORVID_DEEP").is_some() { 300 } else { 8 };
-    for seed in 0..seeds {
+    // In the last two, a relay fills up.
+    for seed in (0..seeds).chain([29, 87]) {
         assert_eq!(short_of_copies(seed)?, [""; 0], "seed {seed}");
     }
     Ok(())
