@@ -120,7 +120,7 @@ impl WorkMut<'_> {
                 (clocks.unheard_for(start, now), clocks.last_heard(start.node, now));
             let has_stood = earlier.tasks.contains(task) || age >= LOOKING_GAP;
             let is_steady = latest.is_none_or(|(latest, silence)| {
-                silence.max(clocks.bound(latest, now) - silence) >= STEADY
+                silence.max(clocks.bound(latest, now) - clocks.unheard_for(latest, now)) >= STEADY
             });
             has_stood && is_steady || age >= LONGEST_WAIT
         };
