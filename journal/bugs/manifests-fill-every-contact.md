@@ -19,7 +19,13 @@ In the test, the first meeting queued 2.2 MB ahead of the first byte of data, an
 **The option that lost.** Letting headers and tokens overtake manifests. The messages of a session share a compression context, and a
 consignment carries a pack's cell, so they must arrive in order. With the queue at a few seconds, there is little left to gain.
 
-**What is left.** One result's list of inputs is never cut. With 200,000 inputs it is 6.4 MB, or 205 s at 250 kbit/s. Cutting it in pieces [was tried, and undone](pieces-evict-each-other.md).
+**What that left.** One result's list of inputs was never cut. With 200,000 inputs it is 6.4 MB, or 205 s at 250 kbit/s. A first attempt at pieces [was undone](pieces-evict-each-other.md).
+
+**Second fix.** A manifest of over 256 kB goes in pieces of 128 kB, and the answer to an offer says how many have arrived. Two things differ from the first attempt. All missing pieces go at once, so a manifest that fitted a contact
+still does. And past 64 MB the receiver drops the manifests that have come least far, and not the idlest, so senders that take turns cannot undo each other for good.
+`the_result_of_a_very_wide_task_crosses_in_short_contacts` and `a_result_crosses_in_contacts_that_are_too_short_for_its_manifest` failed before. It costs up to 64 MB of memory, and a message of wire version 7.
+
+**What is left.** The pieces are only in memory, so a receiver that restarts between every two contacts begins again. `so_it_does_if_its_receiver_restarts_after_each` in crates/sim/tests/sim/relays/wide.rs is expected to fail.
 
 **Tests.** crates/core/tests/nodes/manifests.rs.
 

@@ -11,6 +11,6 @@ A result of 100,000 inputs then crossed in two contacts of 90 s at 250 kbit/s, w
 
 **Why it was undone.** It stopped results that had crossed, to help larger and rarer ones.
 
-**What is left to try.** Sending all missing pieces at once, and bounding those that are kept for each sender.
+**Since.** [A second attempt](manifests-fill-every-contact.md) sends all missing pieces at once, and drops the manifests that have come least far.
 
-**Test.** None was added, since the code is gone. The tester's script passes without it.
+**Test.** `senders_that_take_turns_all_get_through_though_few_fit_at_once` in crates/core/src/node/storage/piecing.rs.

@@ -1,7 +1,5 @@
 # restart-summary-cuts-node-off
 
-On near links in a fleet of one basin, the list is now [narrowed first](../decisions/filing.md#the-first-contact).
-
 **Found by** a tester that is a model, on real nodes at 19d43c4.
 
 **How it showed.** After 115,000 plans, a restarted rover never synced again, even on a link with no limit. It ended each session with "it takes too much memory".
@@ -17,9 +15,17 @@ The same mistake was in `Stock`, which names the definitions that a peer may pul
 
 **Cost.** One more message for each 8,000 shards.
 
-**What is left.** The whole summary must still cross in one contact, and a cut one starts again. The tester measured 2.3 MB for 80,000 plans, and 90 seconds at 250 kbit/s carry 2.8 MB. So beyond about
-100,000 plans a restarted node needs one longer contact with each peer. The cure is to compare digests of ranges of keys first, and list only the ranges that differ. That adds round trips to
-every opening and changes the order of its messages, on which releases rest; it was not tried.
-`known_issues::nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know` is expected to fail.
+**What that left.** The whole summary still had to cross in one contact. The tester measured 2.3 MB for 80,000 plans, and 90 seconds at 250 kbit/s carry 2.8 MB.
+It was later [narrowed first](../decisions/filing.md#the-first-contact), but only on near links in a fleet of one basin.
+
+**Second fix.** Every list of over 16,000 lines is narrowed, in any fleet. On a far link the list must also take longer than a round trip at 250 kbit/s, so a session with Earth spends no further round trips.
+In a large fleet, each growth of a scope also sent all of it again, which is 800 kB for 100,000 plans. A session now sends only the plans that were gained.
+
+**Tests.** `so_do_nodes_on_a_far_link`, `nodes_of_a_large_fleet_agree_in_one_thin_contact_after_a_restart` and `a_scope_of_many_plans_crosses_once_in_a_contact_however_often_it_grows`. All failed before.
+The first now names a round trip of 10 seconds, since the driver reports one.
+
+**What is left.** Narrowing strikes out only what is equal. What really differs is still listed whole, so a node that lacks some 200,000 shards needs one longer contact.
+By arithmetic, so does one that lacks 30,000 of 300,000, since few slices are then equal. `thin_contacts_bring_a_new_node_some_plans_however_many_it_lacks` is expected to fail.
+By reading, a scope also still crosses whole once in each contact, at 8 bytes a plan.
 
 **Wrong guess.** The first form of that test gave all plans the same bytes. Their digests then compressed to nothing, and 300,000 fitted in one contact.

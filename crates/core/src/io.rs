@@ -64,7 +64,8 @@ pub enum Event {
     /// earlier session may enter it, including those that still wait for the disk.
     LinkUp(NodeId),
     /// The session that has just begun has a one-way delay of over [`NEAR`](crate::fleet::Contact::NEAR).
-    LinkIsFar(NodeId),
+    /// A round trip takes this long.
+    LinkIsFar(NodeId, Millis),
     /// The session ended, and with it every fetch from that peer.
     LinkDown(NodeId),
     Received(NodeId, Message),
@@ -355,6 +356,7 @@ impl Effect {
     pub(crate) fn consigned(&self) -> SmallVec<[PackId; 1]> {
         match self {
             Self::Send(_, Message::Consign { manifest, .. }) => [manifest.pack()].into(),
+            Self::Send(_, Message::Piece(piece)) => [piece.pack].into(),
             Self::Mail(MailEffect::Post(_, letter)) => letter.consigned().collect(),
             _ => SmallVec::new(),
         }

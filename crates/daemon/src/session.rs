@@ -70,7 +70,8 @@ pub async fn accept(mut links: Links, handle: Handle) {
 async fn run(session: Session, handle: &Handle) {
     let Session { peer, outbox, inbox, payload, round_trip, answer_time, is_contested } = session;
     let (time_scale, data_scale) = (handle.settings().time_scale(), handle.settings().data_scale());
-    let is_far = round_trip.mul_f64(time_scale) > Duration::from_millis(2 * Contact::NEAR);
+    let round_trip = round_trip.mul_f64(time_scale);
+    let is_far = round_trip > Duration::from_millis(2 * Contact::NEAR);
     let credit = Credit::new(answer_time, is_far, time_scale, data_scale);
     let (fetcher, router, transfers) = transfer::open(handle, peer, &outbox, payload, credit);
     handle.counters().sessions.add(1);
@@ -80,7 +81,7 @@ async fn run(session: Session, handle: &Handle) {
         Link { outbox: outbox.clone(), encoder: Box::default(), fetcher },
     ));
     if is_far {
-        handle.tell(Event::LinkIsFar(peer));
+        handle.tell(Event::LinkIsFar(peer, round_trip.as_millis() as u64));
     }
     let messages = async {
         if let Err(cause) = receive(peer, inbox, router, handle).await {

@@ -114,10 +114,11 @@ impl Stubs {
         self.0.iter().map(|(id, slot)| id.stub(u64::from_le_bytes(slot.digest)))
     }
 
-    /// Asks about each in the order of [`Self::iter`].
-    pub fn retain(&mut self, mut stays: impl FnMut() -> bool) {
+    pub fn retain(&mut self, stays: impl Fn(Stub) -> bool) {
         // A table that grows while it is filled in the order of another is slow.
-        let left = Vec::from_iter(self.0.iter().filter(|_| stays()));
+        let left =
+            self.0.iter().zip(self.iter()).filter_map(|(it, stub)| stays(stub).then_some(it));
+        let left = Vec::from_iter(left);
         self.0 = Arc::new(left.into_iter().map(|(&id, &slot)| (id, slot)).collect());
     }
 }

@@ -95,7 +95,7 @@ impl Node {
         self.cx.now = self.cx.now.max(now);
         match event {
             Event::LinkUp(peer) => self.link_up(peer),
-            Event::LinkIsFar(peer) => self.transport_mut().link_is_far(peer),
+            Event::LinkIsFar(peer, time) => self.transport_mut().link_is_far(peer, time),
             Event::LinkDown(peer) => self.link_down(peer),
             Event::Received(peer, message) => self.receive(peer, message),
             Event::Mail(event) => self.handle_mail(event),

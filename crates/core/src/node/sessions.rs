@@ -110,6 +110,7 @@ impl Node {
                     cell,
                 )
             }
+            Message::Piece(piece) => self.storage_mut().hear_manifest_piece(piece),
             Message::Entrust { pack, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(pack, from, &holders);
                 self.storage_mut().entrusted(

@@ -42,6 +42,7 @@ enum Step {
     HeardOf(NodeId),
     Took(PlanId),
     Ferries,
+    Crossed(PlanId),
     /// It names no more shards, but peers must be told.
     Other,
 }
@@ -61,6 +62,13 @@ impl super::Sync {
     /// Whether there can be plans that this node does not take.
     pub fn is_scoped(&self) -> bool {
         self.interest.is_some()
+    }
+
+    /// Has a rover take what only carriers need.
+    pub fn ferry(&mut self) {
+        if let Some(interest) = self.interest.as_mut().filter(|it| it.may_yet_ferry()) {
+            interest.ferry();
+        }
     }
 
     pub fn note_roles(&mut self, fleet: &Fleet) {
@@ -98,10 +106,26 @@ impl Interest {
                 Step::HeardOf(node) => _ = gain.around.insert(node),
                 Step::Took(plan) => _ = gain.plans.insert(plan),
                 Step::Ferries => gain.ferries = true,
-                Step::Other => {}
+                Step::Crossed(_) | Step::Other => {}
             }
         }
         gain
+    }
+
+    /// The scope without the plans that it had at that growth, which can be very many.
+    pub fn widened_since(&self, growth: usize) -> Scope {
+        let mut scope = Scope { plans: BTreeSet::new(), ..self.scope.clone() };
+        if let Some(crossing) = &mut scope.crossing {
+            crossing.plans.clear();
+        }
+        for step in &self.steps[growth..] {
+            match (step, &mut scope.crossing) {
+                (&Step::Took(plan), _) => _ = scope.plans.insert(plan),
+                (&Step::Crossed(plan), Some(crossing)) => _ = crossing.plans.insert(plan),
+                _ => {}
+            }
+        }
+        scope
     }
 
     /// Makes this a carrier's interest, or gives it the region of a new forecast.
@@ -219,6 +243,11 @@ impl Interest {
         self.carrier.is_none() && !self.scope.ferries
     }
 
+    fn ferry(&mut self) {
+        self.scope.ferries = true;
+        self.steps.push(Step::Ferries);
+    }
+
     fn look_around(&mut self, ledger: &Ledger) {
         // Its own profile remembers the meetings of earlier starts.
         for node in neighbours(ledger, self.me) {
@@ -237,8 +266,7 @@ impl Interest {
             }
         }
         if self.may_yet_ferry() && ferrying::is_called_for(&self.scope, &self.rovers, ledger) {
-            self.scope.ferries = true;
-            self.steps.push(Step::Ferries);
+            self.ferry();
         }
         let concerns = |plan: &PlanId| {
             ledger.header(*plan).is_some_and(|it| is_nearby(it, &local, &self.scope.near))
@@ -322,7 +350,7 @@ impl Interest {
         self.take(plan);
         let crossing = self.scope.crossing.get_or_insert_default();
         if crossing.plans.insert(plan) {
-            self.steps.push(Step::Other);
+            self.steps.push(Step::Crossed(plan));
         }
     }
 

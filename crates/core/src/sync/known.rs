@@ -13,8 +13,8 @@ use super::scope::Scope;
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
 
-/// A list must cross whole, so it grows by no more than this. Pins and releases, which can be large,
-/// are listed first.
+/// A list must cross whole, so it grows by no more than this of what [narrowing](super::narrowing)
+/// has left. Pins and releases, which can be large, are listed first.
 const MOST_RELISTED: usize = 2 * SizeLimits::REAL.message_keys;
 
 /// What a peer had when some session began. By default, nothing.
@@ -62,7 +62,6 @@ impl Known {
         mut listed: Vec<(ShardKey, u64)>,
         mut earlier: Vec<(ShardKey, u64)>,
     ) -> Vec<(ShardKey, u64)> {
-        earlier.retain(|shard| listed.binary_search(shard).is_err());
         earlier
             .sort_by_key(|&(key, _)| !matches!(key, ShardKey::PinPage(..) | ShardKey::Release(_)));
         earlier.truncate(MOST_RELISTED);

@@ -55,6 +55,7 @@ use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Header, Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
+use crate::time::Millis;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {
@@ -83,7 +84,7 @@ pub enum SyncMessage {
     Pull(ShardKey),
     /// The answer to the oldest unanswered pull.
     Part(Option<Shard>),
-    /// The sender's scope has grown to this.
+    /// The sender's scope has grown to this. In a session, it leaves out the plans that were told before.
     Widen(Box<Scope>),
     /// What that added has been sent.
     Widened,
@@ -179,10 +180,10 @@ impl Sync {
         }
     }
 
-    /// Round trips with this peer cost more than a long list.
-    pub fn note_far(&mut self, peer: NodeId) {
+    /// Round trips with this peer may cost more than a long list.
+    pub fn note_far(&mut self, peer: NodeId, round_trip: Millis) {
         if let Some(session) = self.sessions.get_mut(&peer) {
-            session.is_far = true;
+            session.round_trip = Some(round_trip);
         }
     }
 
@@ -365,8 +366,8 @@ impl Sync {
         interest.refresh(ledger);
         let growth = interest.growth();
         for (&peer, session) in self.sessions.iter_mut().filter(|(_, s)| s.growth != growth) {
+            send(peer, SyncMessage::Widen(interest.widened_since(session.growth).into()));
             (session.growth, session.widenings) = (growth, session.widenings + 1);
-            send(peer, SyncMessage::Widen(interest.scope.clone().into()));
         }
     }
 

@@ -1,14 +1,17 @@
-//! Striking out what two nodes have alike, before the list of a first contact.
+//! Striking out what two nodes have alike, before a long list.
 //!
-//! After a restart both sides count every shard as changed, and nearly all are old and equal. So the
-//! lower node cuts its list into slices by a hash of the keys, and sends a digest of each. Both drop
-//! the slices in which their lists are equal. Each round cuts what is left by another hash.
+//! After a restart or a cut, a side can count nearly every shard as changed, though few differ. So the
+//! lower node cuts all that it has for the other into slices by a hash of the keys, and sends a digest
+//! of each. Both drop their lines in the slices that are equal. Each round cuts what is left by another hash.
+//! Digests of just the lists would not do, since one may go back much further than the other.
 //!
 //! The lines of a dossier share their slice, so one that is filed takes part without being read.
 //!
-//! A line is dropped only if the other list has it too, so no fact is kept from either side.
+//! A line is dropped only if the other side has it too, so no fact is kept from either side.
 
+use super::known::Had;
 use super::listing::{ShortDigest, shorten};
+use super::scope::Scope;
 use crate::ledger::cabinet::Stubs;
 use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
@@ -27,24 +30,54 @@ pub struct Narrowing {
     pub lines: Vec<(ShardKey, u64)>,
     /// The filed dossiers whose lines are not among those.
     stubs: Stubs,
+    /// Further lines, which are [listed again](super::known) after an unfinished exchange.
+    pub earlier: Vec<(ShardKey, u64)>,
+    /// Whether those three are all that this side has for the peer.
+    is_whole: bool,
+    /// What is left of all that, from the first round on.
+    compared: Vec<Sums>,
     round: u8,
-    /// How many slices the next round needs at least.
+    /// How many slices the next round needs at least, or the one under way has.
     slices: usize,
-    /// For each line and then each stub, its slice in the round that is under way.
-    places: Vec<u32>,
 }
 
 impl Narrowing {
-    pub fn of(lines: Vec<(ShardKey, u64)>) -> Self {
-        Self { slices: lines.len() / LINES_A_SLICE, lines, ..Self::default() }
+    /// What a peer with this scope may lack.
+    pub fn since(had: &Had, ledger: &Ledger, scope: &Option<Box<Scope>>) -> Self {
+        let is_whole = had.version == 0;
+        let (lines, stubs) = match is_whole && scope.is_none() {
+            true => (ledger.changed_in_memory(0, |_, _| true), ledger.cabinet().stubs()),
+            false => (had.changed(ledger, scope), Stubs::default()),
+        };
+        Self { lines, stubs, is_whole, ..Self::default() }
     }
 
-    /// All that the ledger has.
-    pub fn of_all(ledger: &Ledger) -> Self {
-        let lines = ledger.changed_in_memory(0, |_, _| true);
-        let stubs = ledger.cabinet().stubs();
-        let slices = (lines.len() + stubs.iter().len()) / LINES_A_SLICE;
-        Self { slices, stubs, ..Self::of(lines) }
+    pub fn go_back_to(&mut self, had: &Had, ledger: &Ledger, scope: &Option<Box<Scope>>) {
+        self.earlier = had.changed(ledger, scope);
+        self.earlier.retain(|line| self.lines.binary_search(line).is_err());
+        self.is_whole = had.version == 0;
+    }
+
+    pub fn len(&self) -> usize {
+        self.lines.len() + self.stubs.iter().len() + self.earlier.len()
+    }
+
+    fn sums(&self) -> Vec<Sums> {
+        let lines = self.lines.iter().chain(&self.earlier);
+        let lines = lines.map(|&(key, digest)| Sums::of_line(key, digest));
+        lines.chain(self.stubs.iter().map(|stub| stub.sums)).collect()
+    }
+
+    /// Call before each round.
+    pub fn prepare(&mut self, ledger: &Ledger, scope: &Option<Box<Scope>>) -> &mut Self {
+        if self.round == 0 {
+            self.compared = match self.is_whole {
+                true => self.sums(),
+                false => Self::since(&Had::default(), ledger, scope).sums(),
+            };
+            self.slices = self.compared.len() / LINES_A_SLICE;
+        }
+        self
     }
 
     /// Adds the lines of the filed dossiers that are left, and gives their keys. One that has changed
@@ -64,15 +97,15 @@ impl Narrowing {
     pub fn ask(&mut self, limits: &SizeLimits) -> Option<Vec<ShortDigest>> {
         let most = 2 * limits.message_keys;
         self.slices = self.slices.clamp(most.div_ceil(32), most);
-        let length = self.lines.len() + self.stubs.iter().len();
-        (self.round < MOST_ROUNDS && self.slices < length).then(|| self.cut(self.slices))
+        (self.round < MOST_ROUNDS && self.slices < self.len()).then(|| self.cut())
     }
 
     /// Compares the peer's digests with its own, and gives a bit for each slice that is equal.
     pub fn answer(&mut self, theirs: &[ShortDigest]) -> Vec<u8> {
         let mut equal = vec![0; theirs.len().div_ceil(8)];
         if self.round < MOST_ROUNDS && !theirs.is_empty() {
-            for (slice, (mine, theirs)) in self.cut(theirs.len()).iter().zip(theirs).enumerate() {
+            self.slices = theirs.len();
+            for (slice, (mine, theirs)) in self.cut().iter().zip(theirs).enumerate() {
                 equal[slice / 8] |= u8::from(mine == theirs) << (slice % 8);
             }
             self.strike_out(&equal);
@@ -84,24 +117,32 @@ impl Narrowing {
     pub fn strike_out(&mut self, equal: &[u8]) {
         let is_equal =
             |slice: usize| equal.get(slice / 8).is_some_and(|it| (it >> (slice % 8)) & 1 == 1);
-        let mut places = std::mem::take(&mut self.places).into_iter();
-        let mut stays = || !places.next().is_some_and(|slice| is_equal(slice as usize));
-        self.lines.retain(|_| stays());
-        self.stubs.retain(stays);
-        self.lines.shrink_to_fit();
+        let slice_of = self.slicer();
+        let stays = |sums: Sums| !is_equal(slice_of(sums));
+        for lines in [&mut self.lines, &mut self.earlier] {
+            lines.retain(|&(key, digest)| stays(Sums::of_line(key, digest)));
+            lines.shrink_to_fit();
+        }
+        self.stubs.retain(|stub| stays(stub.sums));
+        self.compared.retain(|&sums| stays(sums));
+        self.compared.shrink_to_fit();
         if 2 * (0..self.slices).filter(|&slice| is_equal(slice)).count() < self.slices {
             self.slices *= FINER;
         }
         self.round += 1;
     }
 
-    fn cut(&mut self, slices: usize) -> Vec<ShortDigest> {
-        let mut sums = vec![0_u64; slices];
-        let lines = self.lines.iter().map(|&(key, digest)| Sums::of_line(key, digest));
-        for Sums { place, content } in lines.chain(self.stubs.iter().map(|stub| stub.sums)) {
-            let slice = (mix(place, self.round.into()) % slices as u64) as usize;
-            sums[slice] = sums[slice].wrapping_add(content);
-            self.places.push(slice as u32);
+    /// Gives each line its slice in this round.
+    fn slicer(&self) -> impl Fn(Sums) -> usize + use<> {
+        let (round, slices) = (self.round.into(), self.slices as u64);
+        move |sums| (mix(sums.place, round) % slices) as usize
+    }
+
+    fn cut(&self) -> Vec<ShortDigest> {
+        let (mut sums, slice_of) = (vec![0_u64; self.slices], self.slicer());
+        for &line in &self.compared {
+            let sum = &mut sums[slice_of(line)];
+            *sum = sum.wrapping_add(line.content);
         }
         sums.into_iter().map(|sum| shorten([sum])).collect()
     }

@@ -61,6 +61,14 @@ impl Scope {
         Self { around, plans: &self.plans - &gain.plans, ferries, ..self.clone() }
     }
 
+    /// Completes a scope that has only the plans which it gained since the earlier one.
+    pub(super) fn add_plans_of(&mut self, earlier: &Self) {
+        self.plans = &self.plans | &earlier.plans;
+        if let Some((crossing, earlier)) = self.crossing.as_mut().zip(earlier.crossing.as_ref()) {
+            crossing.plans = &crossing.plans | &earlier.plans;
+        }
+    }
+
     /// Whether it names shards that the other does not. Of one start's scopes, it is then the later.
     pub fn exceeds(&self, other: &Self) -> bool {
         !self.plans.is_subset(&other.plans)

@@ -17,6 +17,10 @@ use crate::ids::{NodeId, StartId};
 use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
+use crate::time::Millis;
+
+/// How many lines of a list cross in a millisecond at 250 kbit/s.
+const LINES_A_MILLI: u64 = 2;
 
 #[derive(Debug)]
 pub struct Session {
@@ -25,7 +29,8 @@ pub struct Session {
     /// The peer's, once it has opened its side.
     pub start: Option<StartId>,
     stage: Stage,
-    pub is_far: bool,
+    /// `None` on a near link.
+    pub round_trip: Option<Millis>,
     /// The peer's. `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
     pub known: Known,
@@ -71,7 +76,7 @@ impl Session {
             limits,
             start: None,
             stage,
-            is_far: false,
+            round_trip: None,
             scope: None,
             known: Known::default(),
             relist_from: None,
@@ -158,10 +163,7 @@ impl Session {
                 let since = since.map_or(0, |(_, version)| version);
                 let before = scope.as_ref().zip(gained).map(|(scope, gain)| scope.before(&gain));
                 let mut had = Had { version: since, scope: before.map(Arc::new) };
-                let mut mine = match since == 0 && scope.is_none() {
-                    true => Narrowing::of_all(ledger),
-                    false => Narrowing::of(had.changed(ledger, &scope)),
-                };
+                let mut mine = Narrowing::since(&had, ledger, &scope);
                 had.scope = had.scope.or_else(|| scope.clone().map(Arc::from));
                 self.known = Known::new(had);
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
@@ -172,8 +174,7 @@ impl Session {
                 self.withheld.keep(ledger, keys);
                 self.stage = if me.node < self.peer {
                     if let Some(earlier) = self.relist_from.as_ref().filter(|_| since > 0) {
-                        let earlier = earlier.changed(ledger, &self.scope);
-                        mine = Narrowing::of(self.known.relist(ledger, mine.lines, earlier));
+                        mine.go_back_to(earlier, ledger, &self.scope);
                     }
                     self.narrow_or_list(ledger, mine, send)
                 } else {
@@ -181,7 +182,7 @@ impl Session {
                 };
             }
             (SyncMessage::Slices(theirs), Stage::AwaitingSummary(mine, _)) => {
-                send(SyncMessage::EqualSlices(mine.answer(&theirs)))
+                send(SyncMessage::EqualSlices(mine.prepare(ledger, &self.scope).answer(&theirs)))
             }
             (SyncMessage::EqualSlices(equal), Stage::AwaitingEqualSlices(mine)) => {
                 crate::cover!("a first list is narrowed");
@@ -239,7 +240,10 @@ impl Session {
                     ledger.merge(key, &part, source);
                 }
             }
-            (SyncMessage::Widen(wider), _) => {
+            (SyncMessage::Widen(mut wider), _) => {
+                if let Some(earlier) = &self.scope {
+                    wider.add_plans_of(earlier);
+                }
                 let named = |key| self.scope.as_ref().is_none_or(|scope| scope.names(key));
                 let added =
                     ledger.changed_among(0, |key, shard| !named(key) && wider.covers(key, shard));
@@ -259,23 +263,32 @@ impl Session {
         }
     }
 
+    /// A list of no more lines is not worth a round of narrowing.
+    fn longest_plain_list(&self) -> usize {
+        let short = 2 * self.limits.message_keys;
+        match self.round_trip {
+            Some(time) => short.max(time.saturating_mul(LINES_A_MILLI) as usize),
+            // The list is then of everything, and nearly all of that is equal.
+            None if self.known.had.version == 0 && self.scope.is_none() => 0,
+            None => short,
+        }
+    }
+
     fn narrow_or_list(
         &mut self,
         ledger: &Ledger,
         mut mine: Narrowing,
         send: &mut impl FnMut(SyncMessage),
     ) -> Stage {
-        // Otherwise the two lists have little in common.
-        let lists_all = self.known.had.version == 0 && self.scope.is_none();
-        if lists_all
-            && !self.is_far
-            && let Some(digests) = mine.ask(&self.limits)
+        if mine.len() > self.longest_plain_list()
+            && let Some(digests) = mine.prepare(ledger, &self.scope).ask(&self.limits)
         {
             send(SyncMessage::Slices(digests));
             return Stage::AwaitingEqualSlices(mine);
         }
         self.withheld.keep(ledger, mine.spell_out(ledger));
-        let summary = summarise(ledger, &mine.lines, |key| self.known.version_of(key) == 0);
+        let lines = self.known.relist(ledger, mine.lines, mine.earlier);
+        let summary = summarise(ledger, &lines, |key| self.known.version_of(key) == 0);
         send_summary(&summary, self.limits.message_keys, send);
         Stage::AwaitingChoices(summary)
     }

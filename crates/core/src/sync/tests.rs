@@ -154,6 +154,19 @@ impl World {
         self.cut(0, 1);
     }
 
+    /// Plays a contact of the first two nodes that lasts 90 seconds at 250 kbit/s.
+    fn meet_thinly(&mut self) {
+        self.link(0, 1);
+        let mut left = [90 * 250_000 / 8_usize; 2];
+        let mut carries = |from: u16| {
+            let bytes = self.lanes[&(from, 1 - from)].front()?.len();
+            left[usize::from(from)] = left[usize::from(from)].checked_sub(bytes)?;
+            self.deliver(from, 1 - from)
+        };
+        while carries(0).is_some() | carries(1).is_some() {}
+        self.cut(0, 1);
+    }
+
     fn restart(&mut self, node: u16, life: u16) {
         for peer in 0..NODES {
             self.cut(node, peer);
@@ -358,9 +371,7 @@ fn brief_contacts_do_not_go_on_returning_what_a_long_one_brought() {
     }
 }
 
-/// A known issue: only 16,000 shards are listed again, and the rest are sent back in every contact.
 #[test]
-#[should_panic(expected = "the news of node 1 is stuck")]
 fn nor_if_it_brought_more_shards_than_a_list_holds() {
     let mut world = World::new();
     world.meet_and_count_listings();
@@ -640,14 +651,12 @@ fn nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know(
     }
 }
 
-/// A known issue: only a near link narrows the first list.
 #[test]
-#[should_panic(expected = "the list outlasts a contact")]
 fn so_do_nodes_on_a_far_link() {
     let mut world = knowing_plans(0..2, 300_000);
     world.link(0, 1);
     for (node, peer) in [(0, 1), (1, 0)] {
-        world.replicas[node].sync.note_far(NodeId(peer));
+        world.replicas[node].sync.note_far(NodeId(peer), 10 * crate::time::SECOND);
     }
     world.settle();
     assert!(world.sent_bytes < 90 * 250_000 / 8, "the list outlasts a contact");
@@ -667,4 +676,73 @@ fn a_narrowed_list_leaves_out_nothing_that_only_one_side_has() {
         assert!(world.digests(0) == world.digests(1));
         assert_eq!(world.digests(0).len(), 10_000 + 2 * apart);
     }
+}
+
+#[test]
+fn nodes_of_a_large_fleet_agree_in_one_thin_contact_after_a_restart() {
+    let mut world = knowing_plans(0..2, 300_000);
+    for replica in &mut world.replicas {
+        replica.sync = Sync::new(replica.start, true);
+        replica.sync.take_plan(PLAN);
+    }
+    for node in 0..2 {
+        world.scatter(node, node.into()..u32::from(node) + 1);
+    }
+    world.meet_thinly();
+    assert!(world.digests(0) == world.digests(1), "the list outlasts a contact");
+}
+
+/// Only the node that was brought them counts the plans as changed, so the two lists are unlike.
+#[test]
+fn thin_contacts_carry_news_after_a_long_one_however_much_that_brought() {
+    for giver in [0, 1] {
+        let mut world = knowing_plans(giver..giver + 1, 300_000);
+        world.link(0, 1);
+        world.settle();
+        world.cut(0, 1);
+        world.scatter(0, 0..2);
+        world.scatter(1, 1..3);
+        (0..2).for_each(|_| world.meet_thinly());
+        assert!(world.digests(0) == world.digests(1), "news is stuck after node {giver} gave");
+    }
+}
+
+#[test]
+fn a_scope_of_many_plans_crosses_once_in_a_contact_however_often_it_grows() {
+    let mut world = World::with_scopes([false, true, false]);
+    let take = |world: &mut World, plan| world.act(1, |replica, _| replica.sync.take_plan(plan));
+    let plan = |number: u32| PlanId(digest_of(&number).to_le_bytes());
+    take(&mut world, PLAN);
+    (0..100_000).for_each(|number| take(&mut world, plan(number)));
+    world.link(0, 1);
+    world.settle();
+    world.sent_bytes = 0;
+    for plan in (100_000..100_004).map(plan) {
+        world.change(0, |ledger| ledger.add_to_tasks(plan, 0..1, TaskCell::acceptance(run(0, 0))));
+        take(&mut world, plan);
+        world.settle();
+    }
+    assert!(world.sent_bytes < 1000, "{} bytes", world.sent_bytes);
+    world.scatter(0, 0..1);
+    world.settle();
+    assert_eq!(world.digests(0), world.digests(1));
+}
+
+/// A known issue: the list of the shards that really differ must cross whole.
+#[test]
+#[should_panic(expected = "the contacts bring nothing")]
+fn thin_contacts_bring_a_new_node_some_plans_however_many_it_lacks() {
+    let mut world = knowing_plans(0..1, 300_000);
+    (0..2).for_each(|_| world.meet_thinly());
+    assert!(!world.digests(1).is_empty(), "the contacts bring nothing");
+}
+
+#[test]
+fn a_list_that_takes_less_than_a_round_trip_goes_at_once() {
+    let mut world = knowing_plans(0..2, 20_000);
+    world.link(0, 1);
+    world.replicas[0].sync.note_far(NodeId(1), 8 * crate::time::MINUTE);
+    world.deliver(0, 1);
+    world.deliver(1, 0);
+    assert!(matches!(world.deliver(0, 1), Some(SyncMessage::SummaryPart(_))));
 }

@@ -3,6 +3,7 @@
 mod brief;
 mod bulletin;
 mod codec;
+mod pieces;
 mod stream;
 
 use std::fmt::Display;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::brief::Brief;
 pub use self::bulletin::Postmark;
 pub(crate) use self::bulletin::{Bulletin, Fate};
+pub use self::pieces::ManifestPiece;
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId, TaskId};
 use crate::ledger::clocks::Beacon;
@@ -107,6 +109,8 @@ pub enum Message {
     Running(Vec<TaskId>),
     /// Replaces the kinds of the [`Self::Hello`].
     Kinds(Vec<u64>),
+    /// Part of a long manifest. An [`Self::Entrust`] follows the last.
+    Piece(ManifestPiece),
 }
 
 /// How much of a pack a node has.
@@ -115,6 +119,8 @@ pub enum Holding {
     Nothing,
     Manifest,
     Whole,
+    /// So many of the first [pieces](ManifestPiece) of its manifest.
+    Pieces(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +171,14 @@ impl Message {
         Decoder::default().decode(bytes)
     }
 
+    /// Makes an [`Self::Entrust`] of a [`Self::Consign`].
+    pub(crate) fn without_manifest(self) -> Self {
+        let Self::Consign { manifest, cell, custody, repair, rank, holders } = self else {
+            return self;
+        };
+        Self::Entrust { pack: manifest.pack(), cell, custody, repair, rank, holders }
+    }
+
     /// Whether it may leave ahead of messages that wait for the disk. These only settle who sends
     /// what, and that ends with the session.
     pub fn may_overtake(&self) -> bool {
@@ -201,7 +215,7 @@ impl Message {
             | Self::Receipt { .. }
             | Self::Inquiry(_)
             | Self::Standing { .. } => "offers",
-            Self::Consign { .. } | Self::Entrust { .. } => "manifests",
+            Self::Consign { .. } | Self::Entrust { .. } | Self::Piece(_) => "manifests",
         }
     }
 }

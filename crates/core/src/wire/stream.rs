@@ -39,7 +39,7 @@ impl Encoder {
             other => Sent::Other(other),
         };
         // A manifest is nearly all hashes, which zstd cannot shorten and the session may know.
-        let is_manifest = matches!(message, Message::Consign { .. });
+        let is_manifest = matches!(message, Message::Consign { .. } | Message::Piece(_));
         let longest = if is_manifest { usize::MAX } else { LONGEST_IN_ROWS };
         let overtakes = message.may_overtake();
         let first_byte = if overtakes { OVERTAKES } else { 0 };

@@ -99,21 +99,6 @@ fn a_result_that_only_a_lost_disk_knew_as_accepted_is_accepted_again_beside_a_di
 }
 
 #[test]
-#[should_panic(expected = "one message outlasts a contact")]
-fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
-    const INPUTS: u32 = 100_000;
-    let mut bench = Bench::new();
-    for k in 1..=INPUTS {
-        bench.put(5, &format!("raw/{k}"), &k.to_string());
-    }
-    let wide = on(5, block("wide", 1, &[&format!("raw/{{1..{INPUTS}}}")], false));
-    bench.submit(5, &plan(0..4, vec![wide]));
-    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
-    let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
-    assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
-}
-
-#[test]
 #[should_panic(expected = "the last copy is gone")]
 fn full_keepers_spare_released_data_that_an_absent_node_has_pinned() {
     let mut bench = Bench::new();

@@ -7,6 +7,8 @@ use corvid_core::io::{Command, Staged};
 use corvid_core::pack::Blob;
 
 use crate::bench::Bench;
+use crate::known_issues::on;
+use crate::{block, plan};
 
 /// Puts tiny datasets on rover 5, each with so many hashes as attributes.
 fn backlog(items: u32, hashes: u32) -> Bench {
@@ -43,4 +45,18 @@ fn a_manifest_that_has_arrived_is_not_sent_again() {
     assert!(second < first / 10, "{first} and then {second}");
     bench.drain();
     assert_eq!(bench.hosts[0].node.inspect(0).datasets("telemetry/299").len(), 1);
+}
+
+#[test]
+fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
+    const INPUTS: u32 = 100_000;
+    let mut bench = Bench::new();
+    for k in 1..=INPUTS {
+        bench.put(5, &format!("raw/{k}"), &k.to_string());
+    }
+    let wide = on(5, block("wide", 1, &[&format!("raw/{{1..{INPUTS}}}")], false));
+    bench.submit(5, &plan(0..4, vec![wide]));
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
+    let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
+    assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
 }

@@ -111,8 +111,9 @@ impl World {
                 self.handle(id, Event::LinkDown(peer));
             }
             self.handle(id, Event::LinkUp(peer));
-            if self.quality(session.link).is_some_and(|link| link.delay > micros(Contact::NEAR)) {
-                self.handle(id, Event::LinkIsFar(peer));
+            let delay = self.quality(session.link).map_or(0, |link| link.delay);
+            if delay > micros(Contact::NEAR) {
+                self.handle(id, Event::LinkIsFar(peer, 2 * delay / micros(1)));
             }
         }
     }
@@ -158,8 +159,12 @@ impl World {
             return;
         };
         let (direction, thorough) = (session.link.direction(id), self.setting.options.thorough);
-        if thorough && let Message::Consign { manifest, .. } = &message {
-            let whole = manifest.clone().into_manifest();
+        let whole = match &message {
+            Message::Consign { manifest, .. } if thorough => Some(manifest.clone().into_manifest()),
+            Message::Piece(piece) => self.hosts[id].disk.manifest(piece.pack).cloned(),
+            _ => None,
+        };
+        if let Some(whole) = whole {
             self.hosts[direction.ends().1].consigned.insert(whole.id, whole);
         }
         let connection = self.connection(session).expect("checked above");

@@ -2,6 +2,7 @@
 
 mod earth;
 mod passes;
+mod wide;
 
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};

@@ -74,7 +74,7 @@ impl StorageMut<'_> {
         let holding = |pack| match self.storage.shelf.has(pack) {
             true => Holding::Whole,
             false if self.storage.incoming.contains_key(&pack) => Holding::Manifest,
-            false => Holding::Nothing,
+            false => self.storage.piecing.holding(pack),
         };
         self.cx.send(peer, Message::Lacks(packs.iter().copied().map(holding).collect()));
     }
@@ -86,7 +86,7 @@ impl StorageMut<'_> {
 
     /// Takes up a consignment that came without its manifest.
     pub fn entrusted(&mut self, source: Source, pack: PackId, cell: PackCell) {
-        match self.manifest_at_hand(pack) {
+        match self.manifest_at_hand(pack).or_else(|| self.storage.piecing.join(pack)) {
             Some(manifest) => self.consigned(source, manifest, cell),
             // It has been deleted since, and the peer will ask about it again.
             None => self.cx.send(source.peer, Message::Receipt { pack, outcome: Outcome::NotNow }),

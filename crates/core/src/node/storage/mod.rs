@@ -10,6 +10,7 @@ mod levelling;
 mod loans;
 mod packing;
 mod partials;
+mod piecing;
 mod reading;
 mod reclaimable;
 mod reclaiming;
@@ -60,6 +61,7 @@ pub struct Storage {
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
     queue: reservations::Queue,
+    piecing: piecing::Piecing,
     spool: spool::Spool,
     loans: Loans,
     relayed: Relayed,
@@ -80,6 +82,7 @@ impl Storage {
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
             queue: reservations::Queue::default(),
+            piecing: piecing::Piecing::default(),
             spool: spool::Spool::default(),
             loans: Loans::default(),
             levelling: Levelling::new(),

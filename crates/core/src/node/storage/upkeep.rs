@@ -103,6 +103,7 @@ impl StorageMut<'_> {
             self.storage.custody.popular.clear();
         }
         self.drop_needless_partials();
+        self.drop_needless_pieces();
         self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();

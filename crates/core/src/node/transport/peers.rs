@@ -121,10 +121,10 @@ impl TransportMut<'_> {
 
     /// Where round trips are dear, the peer makes its offers while the ledgers are being levelled.
     /// Elsewhere that would only make it choose its first packs on less knowledge.
-    pub fn link_is_far(&mut self, far: NodeId) {
+    pub fn link_is_far(&mut self, far: NodeId, round_trip: Millis) {
         if let Some(peer) = self.transport.peers.get_mut(&far) {
             peer.send_queue.window.set_far();
-            self.cx.sync.note_far(far);
+            self.cx.sync.note_far(far, round_trip);
             self.send_load(far);
         }
     }

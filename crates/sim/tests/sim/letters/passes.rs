@@ -1,12 +1,14 @@
 //! Routes that carry little or nothing.
 
+use corvid_core::ids::Hash;
 use corvid_core::io::mail::Allowance;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
-use corvid_sim::{Mishaps, Options};
+use corvid_formats::scenario::{FaultKind, RawItem};
+use corvid_sim::{Mishaps, Options, Script};
 
 use super::restarts::{files, spread};
-use super::{DAY, LIGHT_TIME, Sky, ends, has};
-use crate::{Outcome, audited};
+use super::{DAY, EARTH, LIGHT_TIME, Sky, ends, has};
+use crate::{MB, Outcome, audited};
 
 #[test]
 fn passes_of_eleven_kilobytes_bring_a_large_item_or_many_small_ones() -> Outcome {
@@ -79,5 +81,38 @@ fn a_route_counts_as_slow_for_as_long_as_its_letters_are_lost() -> Outcome {
         let (_, minutes) = profile.value.neighbours[0];
         assert!(hours.contains(&(Millis::from(minutes) / 60)), "{minutes}");
     }
+    Ok(())
+}
+
+#[test]
+fn what_was_posted_on_a_dead_route_does_not_wait_for_a_busy_one_to_fall_idle() -> Outcome {
+    let sky =
+        Sky::default().row((HOUR, 2 * HOUR), ["lander-1", "archive-2"], [250_000, 0], LIGHT_TIME);
+    let sky = sky.row((4 * HOUR, 9 * DAY), ["lander-1", "archive-1"], [16_000; 2], LIGHT_TIME);
+    let script = Script::new().landers(1).nodes("archive", 2, EARTH);
+    let mut world = script.file("contacts.csv", &sky.file()).start();
+    let ([mars, earth], [dead]) = (ends(&world), world.ids(["archive-2"]));
+    world.inject(dead, FaultKind::Destroy);
+    world.put(RawItem { at: 0, node: mars, name: "raw/urgent".into(), size: MB, priority: 9 })?;
+    world.run_until(3 * HOUR)?;
+    (0..100).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), 10 * MB))?;
+    world.run_until(2 * DAY)?;
+    assert!(has(&world, earth, "raw/urgent"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn long_manifests_do_not_leave_a_pass_idle() -> Outcome {
+    let pass = (HOUR, HOUR + 90 * SECOND);
+    let sky = Sky::default().row(pass, ["lander-1", "archive-1"], [250_000, 0], LIGHT_TIME);
+    let mut world = sky.script().start();
+    let [mars, earth] = ends(&world);
+    let noise = |k: u32| Hash::of(&k.to_le_bytes());
+    let name = |k: u32| format!("raw/{}/{}/{}", noise(3 * k), noise(3 * k + 1), noise(3 * k + 2));
+    (0..2048).try_for_each(|item| world.put_now(mars, &name(item), 100))?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!((0..2048).filter(|&item| has(&world, earth, &name(item))).count(), 2048);
+    audited(world);
     Ok(())
 }

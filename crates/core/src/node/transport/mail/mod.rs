@@ -150,6 +150,16 @@ impl Transport {
         unanswered.min(now - session.unwrap_or(0))
     }
 
+    /// Whether posting the pack to that node would only repeat it. A route that has given no word of
+    /// the pack may be dead, so it does not count against one that answers.
+    pub(super) fn would_repeat(&self, to: NodeId, pack: PackId, now: Millis) -> bool {
+        let answers = self.unanswered(to, now) == 0;
+        self.correspondents.iter().any(|(&node, Correspondent { shipments, .. })| {
+            shipments.is_in_the_post(pack)
+                && !(node != to && answers && shipments.is_unanswered(pack))
+        })
+    }
+
     /// Whether a pack could leave now, in a session or in a letter.
     pub fn is_in_touch(&self) -> bool {
         self.receivers().next().is_some()

@@ -65,7 +65,9 @@ impl TransportMut<'_> {
         let correspondent = self.transport.correspondents.get_mut(&to)?;
         let has_cargo = !letter.consignments.is_empty() || !letter.pieces.is_empty();
         if !has_cargo && letter.leaves.is_empty() && letter.bulletin.is_none() {
-            if !correspondent.enclosures.is_empty() {
+            if correspondent.enclosures.iter().any(is_consignment) {
+                self.cx.wake_at(now + 1);
+            } else if !correspondent.enclosures.is_empty() {
                 self.cx.wake_at(correspondent.delta_ration.ready_at().max(now + 1));
             }
             return None;
@@ -118,10 +120,12 @@ impl TransportMut<'_> {
             || correspondent.version != self.cx.ledger.version()
             || !correspondent.enclosures.is_empty()
             || !self.cx.sync.sweeps.known().news_for(&correspondent.swept).is_empty();
+        // A manifest is cargo, which has no ration, and all other cargo waits for it.
+        let has_cargo = correspondent.enclosures.iter().any(is_consignment);
         // News that waits for a slow link takes no memory while it is only in the ledger.
         if !has_news
             || correspondent.deltas.has_unsent()
-            || !self.cx.is_due(correspondent.delta_ration.ready_at())
+            || !has_cargo && !self.cx.is_due(correspondent.delta_ration.ready_at())
         {
             return;
         }
@@ -163,7 +167,7 @@ impl TransportMut<'_> {
         while self.line_up_cargo(to, sizes).is_some() {}
         let correspondent = self.transport.correspondents.get_mut(&to)?;
         // Pieces that got ahead of their consignment would be dropped.
-        if correspondent.enclosures.iter().any(|it| matches!(it, Message::Consign { .. })) {
+        if correspondent.enclosures.iter().any(is_consignment) {
             return None;
         }
         let scale = self.cx.data_scale;
@@ -210,10 +214,8 @@ impl TransportMut<'_> {
         let correspondent = self.transport.correspondents.entry(to).or_default();
         let mut progress = earlier.unwrap_or_else(|| correspondent.shipments.begin(pack, size));
         let mut consignment = message.encode();
-        if consignment.len() as u64 > sizes.consignment()
-            && let Message::Consign { cell, custody, repair, rank, holders, .. } = message.clone()
-        {
-            consignment = Message::Entrust { pack, cell, custody, repair, rank, holders }.encode();
+        if consignment.len() as u64 > sizes.consignment() && is_consignment(&message) {
+            consignment = message.clone().without_manifest().encode();
             if !std::mem::replace(&mut progress.is_enclosed, true) {
                 correspondent.enclosures.push(message);
             }
@@ -237,4 +239,8 @@ impl TransportMut<'_> {
             }
         }
     }
+}
+
+fn is_consignment(message: &Message) -> bool {
+    matches!(message, Message::Consign { .. })
 }

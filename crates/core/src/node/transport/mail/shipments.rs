@@ -101,8 +101,13 @@ impl Shipments {
     pub fn is_in_the_post(&self, pack: PackId) -> bool {
         match self.open.get(&pack) {
             Some(shipment) => shipment.progress.unsent.is_empty(),
-            None => matches!(self.past(pack), Some(Past::Unanswered(_))),
+            None => self.is_unanswered(pack),
         }
+    }
+
+    /// Whether the pack was posted a sol ago or more, and no word of it has come.
+    pub fn is_unanswered(&self, pack: PackId) -> bool {
+        matches!(self.past(pack), Some(Past::Unanswered(_)))
     }
 
     /// How a shipment of a pack of this size begins.

@@ -59,7 +59,8 @@ pub struct SendQueue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stock {
     Asked,
-    Lacks,
+    /// It has only so many pieces of the manifest, which for most is none.
+    Lacks(u32),
     /// It has the manifest, and perhaps some of the bytes.
     Begun,
     Has,
@@ -78,7 +79,7 @@ impl SendQueue {
     }
 
     pub fn lacks(&mut self, pack: PackId) {
-        self.stock.insert(pack, Stock::Lacks);
+        self.stock.insert(pack, Stock::Lacks(0));
     }
 
     pub fn has(&mut self, pack: PackId) {
@@ -90,11 +91,16 @@ impl SendQueue {
     }
 
     pub fn known_to_lack(&self, pack: PackId) -> bool {
-        matches!(self.stock.get(&pack), Some(Stock::Lacks | Stock::Begun))
+        matches!(self.stock.get(&pack), Some(Stock::Lacks(_) | Stock::Begun))
     }
 
     pub fn has_manifest(&self, pack: PackId) -> bool {
         self.known_to_have(pack) || self.stock.get(&pack) == Some(&Stock::Begun)
+    }
+
+    /// How many pieces of the pack's manifest the peer has.
+    fn pieces(&self, pack: PackId) -> usize {
+        if let Some(&Stock::Lacks(count)) = self.stock.get(&pack) { count as usize } else { 0 }
     }
 
     pub fn has_declined(&self, pack: PackId) -> bool {
@@ -107,7 +113,7 @@ impl SendQueue {
 
     /// Whether the pack is neither on its way, nor asked about, nor done with for now.
     pub fn is_open(&self, pack: PackId) -> bool {
-        matches!(self.stock.get(&pack), None | Some(Stock::Lacks | Stock::Begun | Stock::Has))
+        matches!(self.stock.get(&pack), None | Some(Stock::Lacks(_) | Stock::Begun | Stock::Has))
             && self.window.since(pack).is_none()
     }
 
@@ -129,7 +135,7 @@ impl SendQueue {
         self.cached.retain(|_, at| now - *at < CACHED_MEMORY);
         // A pack that it has got since costs only a manifest, and asking again costs a round trip.
         let is_far = self.window.is_far();
-        self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks);
+        self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks(0));
         // What it has put off stays put off, or each round would begin the quick tries again.
         self.stock.extend(self.declined.iter().map(|&(pack, _)| (pack, Stock::Declined)));
         self.pauses.retain(|pack, _| self.stock.contains_key(pack));
@@ -238,7 +244,8 @@ impl SendQueue {
         let (_, packs) = self.offers.pop_front().unwrap_or_default();
         for (&(pack, rank), holding) in packs.iter().zip(holdings) {
             let stock = match holding {
-                Holding::Nothing => Stock::Lacks,
+                Holding::Nothing => Stock::Lacks(0),
+                &Holding::Pieces(count) => Stock::Lacks(count),
                 Holding::Manifest => Stock::Begun,
                 Holding::Whole => Stock::Has,
             };

@@ -16,7 +16,7 @@ use crate::node::work::Earmarks;
 use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::Carry;
 use crate::time::Millis;
-use crate::wire::{Brief, Holding, Message, Outcome};
+use crate::wire::{Brief, Holding, ManifestPiece, Message, Outcome};
 
 /// A sample of the packs that are passed over is this share of a lot of the backlog.
 const SAMPLE_SHARE: usize = 4;
@@ -202,9 +202,18 @@ impl TransportMut<'_> {
         while let Some(pack) =
             self.transport.peers.get_mut(&to).and_then(|peer| peer.send_queue.next())
         {
-            if let Some((message, _)) = self.consignment(to, pack) {
-                self.cx.send(to, message);
+            let Some((mut message, _)) = self.consignment(to, pack) else { continue };
+            if let Message::Consign { manifest, .. } = &message {
+                let pieces = ManifestPiece::cut(&manifest.clone().into_manifest());
+                if !pieces.is_empty() {
+                    message = message.without_manifest();
+                }
+                let had = self.transport.peers[&to].send_queue.pieces(pack);
+                for piece in pieces.into_iter().skip(had) {
+                    self.cx.send(to, Message::Piece(piece));
+                }
             }
+            self.cx.send(to, message);
         }
     }
 

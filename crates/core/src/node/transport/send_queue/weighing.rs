@@ -81,7 +81,7 @@ impl TransportMut<'_> {
         let mut decision = self.try_carry(view, to, pack).unwrap_or_default();
         if let Some(carry) = &mut decision.carry
             && self.transport.passes.contains_key(&to)
-            && self.transport.correspondents.values().any(|it| it.shipments.is_in_the_post(pack))
+            && self.transport.would_repeat(to, pack, self.cx.now)
         {
             carry.rank |= REPEAT_RANK;
         }
