@@ -17,6 +17,7 @@ use super::pins::{PageId, PinPage};
 use super::posts::{Post, Posts};
 use super::rolls::{Audience, Forgotten, FoundPages, LostPages, Roll, Stems};
 use super::runs::{Runs, Shared};
+use super::saved::SavedPacks;
 use super::shard::{BatchId, CELL_BYTES, Content, RUN_BYTES, Rank, Reach, SMALL_BYTES, SeriesId};
 use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
@@ -27,7 +28,7 @@ use super::timing::Late;
 use super::twins::Twins;
 use super::unmet::Unmet;
 use super::values::{Header, Latest, Part, Profile, Troubles, Wants};
-use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
 use crate::plan::StandingId;
 
 /// A row is `Variant(value: Type), most bytes, [keys];`, and each of its keys is
@@ -247,6 +248,10 @@ shard_kinds! {
     Deeds(deeds: Shared<Deeds>), CELL_BYTES + deeds.most_bytes(), [
         /// By a plan, or by the id of a standing plan.
         Deeds(plan: PlanId) if deeds.is_within_limits() => Reach::All, Rank::Ordinary,
+    ];
+    Saved(saved: Shared<SavedPacks>), CELL_BYTES + saved.seqs().count() * RUN_BYTES, [
+        /// By the start that made the packs.
+        Saved(start: StartId) => Reach::Carriers, Rank::Ordinary,
     ];
 }
 

@@ -26,6 +26,7 @@ pub mod posts;
 mod recurring;
 pub mod rolls;
 pub mod runs;
+pub mod saved;
 pub mod shard;
 pub mod sites;
 pub mod standing;

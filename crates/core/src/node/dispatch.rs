@@ -181,7 +181,7 @@ impl Node {
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
-            ShardKey::Profile(_) | ShardKey::Troubles(_) => {}
+            ShardKey::Profile(_) | ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
         }
     }
 

@@ -1,5 +1,7 @@
 //! In a large fleet a lander takes only its region's tokens, and yet all that crosses gets through.
 
+mod releases;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Reply, Sealing, SizeLimits};
 use corvid_core::ledger::ShardKey;
@@ -23,7 +25,12 @@ struct Chain {
 impl Chain {
     /// Submits each task at the lander of that number after an hour, when the nodes know who meets whom.
     fn with_tasks(tasks: &[(usize, &str)]) -> Self {
-        let mut script = Script::new().rovers(125, "64 GB").landers(LANDERS as u32);
+        Self::with(tasks, "")
+    }
+
+    /// The same, with `more` in its scenario.
+    fn with(tasks: &[(usize, &str)], more: &str) -> Self {
+        let mut script = Script::new().rovers(125, "64 GB").landers(LANDERS as u32).with(more);
         for (k, &(home, task)) in tasks.iter().enumerate() {
             let next = if home == 1 { 2 } else { home - 1 };
             let witnesses = format!("['lander-{home}', 'rover-{home}', 'lander-{next}']");

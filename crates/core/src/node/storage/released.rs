@@ -8,10 +8,10 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::filed::Filed;
-use crate::ids::{NameKey, NodeId, PackId};
+use crate::ids::{NameKey, PackId};
+use crate::ledger::Shard;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
-use crate::ledger::{Ledger, Shard};
 use crate::node::context::Context;
 use crate::node::work::logged_task;
 use crate::pack::{Item, Manifest};
@@ -55,31 +55,6 @@ impl Entry {
         parts.any(|part| part.release.spans(pack))
             && (self.own.had_heard_of(pack) || Bug::ReleaseUnheard.is_planted())
     }
-}
-
-/// A release of no names yet, that covers the packs in this ledger. It leaves out the starts whose
-/// packs are all released, and other nodes' unsaved packs, which may stand for a later put too.
-pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
-    let (mut known, mut kept) = (Vec::new(), BTreeSet::new());
-    ledger.visit_packs(|start, seqs, cell| {
-        if start.node == me || cell.top.len() > 1 {
-            known.push((start, seqs.start, seqs.end));
-        }
-        if !cell.is_released_or_spent() {
-            kept.insert(start);
-        }
-    });
-    known.retain(|(start, ..)| kept.contains(start));
-    known.sort_unstable();
-    let mut exact = ExactRelease::default();
-    for (start, first, end) in known {
-        let reached = exact.release.horizon.entry(start).or_default();
-        if *reached < first {
-            exact.unheard.push([*reached, first - 1].map(|seq| PackId { start, seq }));
-        }
-        *reached = end.max(*reached);
-    }
-    exact
 }
 
 impl Released {
@@ -191,8 +166,10 @@ impl Released {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::StartId;
+    use crate::ids::{NodeId, StartId};
+    use crate::ledger::Ledger;
     use crate::ledger::copies::PackCell;
+    use crate::node::storage::releases::horizons::of_known_packs;
 
     fn pack(seq: u32) -> PackId {
         PackId { start: StartId { node: NodeId(0), nonce: [1; 6] }, seq }

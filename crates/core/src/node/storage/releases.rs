@@ -5,6 +5,7 @@
 mod announced;
 mod drafting;
 mod filing;
+pub(super) mod horizons;
 mod parking;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::horizons::of_known_packs;
 use crate::ids::{NameKey, PlanId};
 use crate::io::{Order, Refusal};
 use crate::ledger::decrees::{ExactRelease, Release};
@@ -11,7 +12,6 @@ use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::names::MOST_READS;
 use crate::node::plans::Known;
-use crate::node::storage::released::of_known_packs;
 use crate::plan::{check_name, check_prefix};
 
 /// The most names in one shard: 24 kB.
@@ -41,6 +41,8 @@ impl StorageMut<'_> {
     }
 
     pub fn publish_release(&mut self, exact: ExactRelease) {
+        // A rover's next release then covers distant packs too.
+        self.cx.sync.ferry();
         let whole = Shard::ExactRelease(Shared::new(exact.clone()));
         self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
         let shard = self.storage.releases.known.shard_for(exact);
