@@ -36,13 +36,17 @@ fn is_closed(bench: &Bench, node: usize, task: TaskId) -> bool {
     bench.hosts[node].node.ledger().task(task).is_some_and(|cell| cell.closed)
 }
 
+fn is_decided(bench: &Bench, node: usize, task: TaskId) -> bool {
+    bench.hosts[node].node.ledger().task(task).is_some_and(|cell| cell.is_decided())
+}
+
 fn cut_all(bench: &mut Bench) {
     for (a, b) in Vec::from_iter(bench.lanes.keys().copied()) {
         bench.cut(a, b);
     }
 }
 
-/// Only the home knows that the task is accepted, and only one other node of a term that it has
+/// Only the home knows that the task is decided, and only one other node of a term that it has
 /// proposed while the home was away. The nodes before the `first` have met nobody.
 fn accepted_behind_a_proposal(bench: Bench, first: usize) -> (Bench, TaskId, usize) {
     let (mut bench, task, proposer) = proposed_without_the_home(bench, first);
@@ -78,11 +82,11 @@ fn accept_on_the_home(bench: &mut Bench, task: TaskId, input: &str) {
     assert!(bench.run_until(|bench| votes(bench) == 2));
     cut_all(bench);
     bench.link(3, HOME);
-    while !is_closed(bench, HOME, task) {
+    while !is_decided(bench, HOME, task) {
         assert!(bench.deliver(3, HOME) || bench.deliver(HOME, 3));
     }
     cut_all(bench);
-    assert!((0..HOME).all(|node| !is_closed(bench, node, task)));
+    assert!((0..HOME).all(|node| !is_decided(bench, node, task)));
 }
 
 #[test]
@@ -126,7 +130,7 @@ fn testify_to_the_stranger_and_go(bench: &mut Bench, task: TaskId, proposer: usi
         assert!(bench.deliver(proposer, HOME) || bench.deliver(HOME, proposer));
     }
     cut_all(bench);
-    assert!(!is_closed(bench, proposer, task));
+    assert!(!is_decided(bench, proposer, task));
     bench.wait(MINUTE);
     bench.link(STRANGER, HOME);
     for _ in 0..heard {
@@ -181,7 +185,7 @@ fn and_if_the_proposer_does_not_know_the_plan_either() {
     }
 }
 
-/// Only the home knows that the task is accepted, and that it has opened a term since.
+/// Only the home knows that the task is decided, and that it has opened a term since.
 fn accepted_as_a_term_opens() -> (Bench, TaskId) {
     let mut bench = large_fleet_with_a_stranger();
     bench.link_among(1..NODES);
@@ -222,7 +226,7 @@ fn accepted_as_a_term_opens() -> (Bench, TaskId) {
     for peer in 1..HOME {
         while bench.deliver(peer, HOME) {}
     }
-    assert!(is_closed(&bench, HOME, task) && has_proposal(&bench));
+    assert!(is_decided(&bench, HOME, task) && has_proposal(&bench));
     for (peer, messages) in sent {
         for _ in 0..messages {
             bench.deliver(HOME, peer);
@@ -234,7 +238,7 @@ fn accepted_as_a_term_opens() -> (Bench, TaskId) {
     }
     assert!(!has_proposal(&bench), "the term does not open");
     cut_all(&mut bench);
-    assert_eq!(Vec::from_iter((0..NODES).filter(|&it| is_closed(&bench, it, task))), [HOME]);
+    assert_eq!(Vec::from_iter((0..NODES).filter(|&it| is_decided(&bench, it, task))), [HOME]);
     (bench, task)
 }
 

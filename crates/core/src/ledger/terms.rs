@@ -34,6 +34,8 @@ impl TermId {
     /// Up to disk format 1.3 a vote held a count of starts in this place. Terms are numbered above
     /// any such count, so stored votes read as those of a term that is over.
     const FIRST: u32 = 1 << 20;
+    /// No term has this id. A vote that has it is a [decision](super::voting), and outlasts all terms.
+    pub const DECIDED: Self = Self { number: u32::MAX, proposer: [u8::MAX; 6] };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,6 +3,10 @@
 //! A vote names a run, not a hash, so that a whole lot shares one vote. Runs that are known to be
 //! the same count together. A vote for a refused run binds nobody, since that run can never be
 //! accepted: this is what lets work that was built on a refused input be run and voted on again.
+//!
+//! A node that counts a majority writes a *decision*, and any other node that hears of it accepts the
+//! run. So two disks have each acceptance. Votes alone could not bring a lost one back, since a
+//! mismatch may have turned up meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -132,11 +136,32 @@ impl TaskCell {
         // With more classes than outputs, some have yet to be found the same.
         self.classes(self.saved_runs()) <= self.mismatches.into()
             && finding.is_none_or(|finding| !finding.closed)
+            && !self.is_decided()
             && confirmed.peek().is_some()
             && !confirmed.any(may_win)
     }
 
-    /// The run that is accepted in this open term, given the `finding` of its base. It has a
+    /// The fact that this node has seen a [verdict](Self::verdict) for the run.
+    pub fn decision(voter: NodeId, run: RunId) -> Self {
+        Self { votes: [Vote { voter, run, term: TermId::DECIDED }].into(), ..Self::default() }
+    }
+
+    /// None is left once the task is accepted.
+    pub fn decisions(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().filter(|vote| vote.term == TermId::DECIDED)
+    }
+
+    /// Whether it is accepted, or will be once another node hears of it.
+    pub fn is_decided(&self) -> bool {
+        self.closed || self.decisions().next().is_some()
+    }
+
+    /// The same of this result.
+    pub fn is_decided_for(&self, run: RunId) -> bool {
+        self.accepts(run) || self.decisions().any(|it| self.equals_of(it.run).contains(&run))
+    }
+
+    /// The run that wins in this open term, given the `finding` of its base. It has a
     /// majority of the seats, and inputs that are final.
     pub fn verdict(&self, term: &Term, finding: Option<&Finding>) -> Option<RunId> {
         // Each run answers for itself: its twin may have had the same bytes from another task.

@@ -3,6 +3,7 @@
 use corvid_core::ids::TaskId;
 use corvid_core::io::{Command, Sealing};
 use corvid_core::ledger::task::Marks;
+use corvid_core::node::inspect::Stage;
 use corvid_core::plan::{BlockDef, BlockKey, Output};
 use corvid_core::record::Record;
 use corvid_core::time::MINUTE;
@@ -100,4 +101,52 @@ fn a_gather_that_is_known_to_be_short_runs_again_though_two_nodes_agree_on_it() 
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.contains(&task)));
     assert_eq!(bench.accepted[&task].inputs.len(), 2);
+}
+
+/// A run has two of its three votes, and an unheard one differs. The home meets a voter, the contact
+/// ends after so many messages, and one of the two loses its disk.
+#[test]
+fn one_lost_disk_takes_no_acceptance_back_though_a_differing_run_turns_up() {
+    let mut told = 0;
+    for (lost, messages) in (0..2).flat_map(|lost| (0..40).map(move |it| (lost, it))) {
+        let mut bench = Bench::new();
+        bench.link_all();
+        let plan = bench.submit(0, &plan(0..4, vec![on(2, block("t", 1, &["raw/go"], false))]));
+        let task = TaskId { plan, index: 0 };
+        bench.run_until(|bench| bench.now > 180 * MINUTE);
+        (0..NODES).for_each(|node| isolate(&mut bench, node));
+        bench.slow_jobs = true;
+        for node in [2, 3] {
+            bench.put(node, "raw/go", "go");
+            assert!(bench.run_until(|bench| !bench.hosts[node].jobs.is_empty()));
+            bench.finish(node, node == 2);
+        }
+        bench.link(1, 2);
+        assert!(
+            bench.run_until(|it| it.hosts[1].node.ledger().task(task).unwrap().votes.len() == 2)
+        );
+        bench.cut(1, 2);
+        bench.link(0, 1);
+        for _ in 0..messages {
+            if !(bench.deliver(1, 0) || bench.deliver(0, 1)) {
+                bench.wait(MINUTE / 6);
+            }
+        }
+        let says_so =
+            |node: usize| bench.hosts[node].node.inspect(0).stage(task) == Stage::Accepted;
+        if !(says_so(0) || says_so(1)) {
+            continue;
+        }
+        told += 1;
+        bench.restart(lost, Default::default());
+        bench.restart(3, bench.hosts[3].disk.clone());
+        bench.link(2, 3);
+        assert!(bench.run_until(|it| it.hosts[2].node.ledger().task(task).unwrap().flagged()));
+        bench.slow_jobs = false;
+        bench.link_all();
+        let is_final = bench.run_until(|it| it.finals.contains(&task));
+        assert!(is_final, "it is taken back if node {lost} is lost after {messages} messages");
+        assert!(is_flagged(&bench, task));
+    }
+    assert!(told > 2);
 }

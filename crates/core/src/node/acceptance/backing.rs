@@ -39,7 +39,7 @@ impl AcceptanceMut<'_> {
         };
         // An acceptance takes the place of its votes at once, but the plan is noted as carried only later.
         let cells = |id| self.cx.ledger.tasks(id, 0..self.plans[&id].header.tasks);
-        if self.plans.rivals(plan).flat_map(cells).any(|(_, cell)| cell.closed) {
+        if self.plans.rivals(plan).flat_map(cells).any(|(_, cell)| cell.is_decided()) {
             return Backing::Nothing;
         }
         let contenders = self.contenders(plan);

@@ -343,10 +343,12 @@ impl AcceptanceMut<'_> {
         // Inputs are mostly accepted in order, so once the last is, there is no more to wait for.
         for &Provisional { position, task, run } in lineage.provisional.iter().rev() {
             self.cx.sync.take_plan(task.plan);
-            let cell = self.cx.ledger.task(task).filter(|cell| !cell.accepted.is_empty());
-            if cell.is_some_and(|cell| cell.accepts(run)) {
+            // A decision will do, or each link of a chain would take a round trip.
+            let cell = self.cx.ledger.task(task);
+            if cell.is_some_and(|cell| cell.is_decided_for(run)) {
                 continue;
             }
+            let cell = cell.filter(|cell| !cell.accepted.is_empty());
             // Another run of the input was accepted, and may have made the same bytes.
             let input = cell.and_then(|_| self.output_of(task));
             let read = lineage.inputs.get(position as usize).copied().map(Fingerprint::of);
@@ -432,7 +434,7 @@ impl AcceptanceMut<'_> {
                     .range(TaskId::range(plan, tasks.clone()))
                     .next()
                     .is_some();
-            if (may_deliver || !cell.accepted.is_empty()) && !self.acceptance.watch.0.is_empty() {
+            if (may_deliver || cell.is_decided()) && !self.acceptance.watch.0.is_empty() {
                 accepted.push(tasks);
             }
         }

@@ -16,15 +16,35 @@ use crate::node::inspect::{Case, Chances, DeadEnd};
 use crate::node::plans::{Known, due};
 
 impl AcceptanceMut<'_> {
-    /// Casts this node's votes on these tasks, and accepts what the votes carry. Every home counts
+    /// Casts this node's votes on these tasks, and decides what the votes carry. Every home counts
     /// for itself, so none waits for another.
     pub fn count_votes(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.accept_decisions(plan, tasks.clone());
         self.vote_and_count(plan, tasks, false);
         // Its votes may have freed this node to back another.
         if !self.plans.is_carried(plan) && !self.plans.is_outvoted(plan) {
             for id in Vec::from_iter(self.plans.rivals(plan).flat_map(|rival| [rival, plan])) {
                 self.vote_and_count(id, 0..self.plans[&id].header.tasks, false);
             }
+        }
+    }
+
+    /// Accepts what another node has decided. That takes no seat.
+    fn accept_decisions(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let (now, mut facts) = (self.cx.mission_time(), Vec::new());
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+            let Some(decision) = cell.decisions().find(|it| it.voter != self.cx.me) else {
+                continue;
+            };
+            let Some(known) = self.plans.get(&plan) else { return };
+            for (tasks, block) in known.plan.by_block(tasks) {
+                let is_late = due(&known.header, block, Some(cell)) < now;
+                let timing = if is_late { Timing::Late } else { Timing::OnTime };
+                facts.push((tasks, TaskCell::acceptance(decision.run).timed(timing)));
+            }
+        }
+        for (tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
         }
     }
 
@@ -104,7 +124,8 @@ impl AcceptanceMut<'_> {
         let (chances, mut notices) = (LazyCell::new(|| self.chances()), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let is_untouched = cell.runs.is_empty() && cell.votes.is_empty();
-            if !cell.accepted.is_empty() || cell.is_given_up() || is_untouched && !thorough {
+            let has_winner = !cell.accepted.is_empty() || cell.decisions().next().is_some();
+            if has_winner || cell.is_given_up() || is_untouched && !thorough {
                 continue;
             }
             for (tasks, finding) in findings.pieces(plan, tasks) {
@@ -113,11 +134,7 @@ impl AcceptanceMut<'_> {
                 {
                     guards::assert_is_carried(cell, terms, Motion::Accept(run));
                     notices.push(Notice::Accepted { plan, tasks: tasks.clone(), run });
-                    for (tasks, block) in known.plan.by_block(tasks) {
-                        let is_late = due(&known.header, block, Some(cell)) < now;
-                        let timing = if is_late { Timing::Late } else { Timing::OnTime };
-                        facts.push((tasks, TaskCell::acceptance(run).timed(timing)));
-                    }
+                    facts.push((tasks, TaskCell::decision(self.cx.me, run)));
                     continue;
                 }
                 if let Some(fact) =
