@@ -52,14 +52,84 @@ fn assert_the_team_accepts(mut bench: Bench) {
     assert_eq!(bench.finals.len(), 2);
 }
 
-/// A known issue, for an absence of over two hours.
-#[test]
-#[should_panic(expected = "left: 0")]
-fn a_team_accepts_though_one_of_its_rovers_was_off_as_the_cut_began() {
+fn with_a_rover_away_for(span: Millis) -> Bench {
     let mut bench = with_team(3..6);
     isolate(&mut bench, 5);
+    run_for(&mut bench, span);
+    bench
+}
+
+#[test]
+fn a_team_accepts_though_one_of_its_rovers_was_off_as_the_cut_began() {
+    for span in [15 * MINUTE, 100 * MINUTE] {
+        assert_the_team_accepts(with_a_rover_away_for(span));
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: 0")]
+fn known_issue_a_team_accepts_though_that_rover_was_off_for_hours() {
+    assert_the_team_accepts(with_a_rover_away_for(3 * HOUR));
+}
+
+/// Two rovers of the team leave so far apart. The third stays with all other nodes.
+fn assert_the_last_rover_accepts(apart: Millis) {
+    let mut bench = with_team(3..6);
+    // After long absences, a rover is not overdue for as long.
+    for _ in 0..3 {
+        isolate(&mut bench, 5);
+        run_for(&mut bench, 10 * HOUR);
+        bench.link_all();
+        run_for(&mut bench, 3 * HOUR);
+    }
+    isolate(&mut bench, 5);
+    run_for(&mut bench, apart);
+    isolate(&mut bench, 4);
+    let blocks = [3, 4].map(|node| on(node, block(&format!("near-{node}"), 1, &[], false)));
+    bench.submit(3, &plan(0..0, blocks.into()));
+    assert!(bench.run_until(|it| !it.finals.is_empty()), "it waits for the rovers that left");
+}
+
+#[test]
+fn the_last_rover_of_a_team_accepts_with_the_landers_if_the_others_left_hours_apart() {
+    assert_the_last_rover_accepts(4 * HOUR);
+}
+
+#[test]
+#[should_panic(expected = "it waits for the rovers that left")]
+fn known_issue_so_it_does_if_they_left_within_an_hour() {
+    assert_the_last_rover_accepts(HOUR);
+}
+
+#[test]
+fn a_home_without_slots_gives_its_work_to_a_peer_and_not_to_an_absent_lander() {
+    let mut bench =
+        bench_with(|fleet| (fleet.nodes[5].role, fleet.nodes[5].slots) = (Role::Archive, 0));
+    bench.link_all();
+    run_for(&mut bench, HOUR);
+    isolate(&mut bench, 0);
+    run_for(&mut bench, 10 * MINUTE);
+    bench.submit(5, &plan(0..0, vec![block("t", 1, &["raw/go"], false)]));
+    bench.put(5, "raw/go", "go");
+    run_for(&mut bench, 15 * MINUTE);
+    assert_eq!(bench.runs.len(), 1);
+}
+
+#[test]
+fn a_cut_off_node_takes_a_plan_though_it_has_not_heard_who_replaced_the_retired_witnesses() {
+    let mut bench = Bench::new();
+    bench.link_all();
     run_for(&mut bench, 3 * HOUR);
-    assert_the_team_accepts(bench);
+    isolate(&mut bench, 5);
+    for gone in 1..4 {
+        isolate(&mut bench, gone);
+        for node in [0, 5] {
+            bench.command(node, Command::Retire(NodeId(gone as u16))).unwrap();
+        }
+        run_for(&mut bench, 3 * HOUR);
+    }
+    bench.submit(5, &plan(0..0, vec![on(5, block("t", 1, &[], false))]));
+    assert!(bench.run_until(|it| !it.hosts[5].jobs.is_empty()));
 }
 
 #[test]

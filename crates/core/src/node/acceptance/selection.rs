@@ -26,12 +26,18 @@ impl Selection<'_> {
         let (witnesses, mut warnings) = (self.first_witnesses(plan)?, Vec::new());
         if !self.can_open_term(&witnesses) {
             let retired = witnesses.iter().filter(|&&node| self.cx.is_retired(node));
-            return Err(Refusal::Invalid(format!(
-                "too many of the plan's first witnesses are retired to accept anything: {:?}; \
-                 name others at the top of the plan, such as: witnesses = {:?}",
-                self.names_of(retired),
-                self.names_of(&self.nearest()),
-            )));
+            let retired = self.names_of(retired);
+            if self.has_word_since_retirements(&self.open_terms(&witnesses)) {
+                return Err(Refusal::Invalid(format!(
+                    "too many of the plan's first witnesses are retired to accept anything: \
+                     {retired:?}; name others at the top of the plan, such as: witnesses = {:?}",
+                    self.names_of(&self.nearest()),
+                )));
+            }
+            warnings.push(format!(
+                "the witnesses {retired:?} are retired, and this node has not heard whether others \
+                 took their seats; if none did, the plan needs a `redo` before anything is accepted"
+            ));
         }
         let (are_few, has_outgrown) = (witnesses.len() < WITNESSES, self.has_outgrown(&witnesses));
         if are_few && has_outgrown && !plan.def().witnesses.is_empty() {
@@ -96,10 +102,15 @@ impl Selection<'_> {
             .map(move |c| (if c.a == node { c.b } else { c.a }, c))
     }
 
+    /// Their terms, without those that are only proposed.
+    fn open_terms(&self, witnesses: &[NodeId]) -> Terms {
+        let base = self.cx.ledger.terms(PanelId::of(witnesses)).and_then(|it| it.base.clone());
+        Terms { base, ..Terms::of(witnesses.into()) }
+    }
+
     /// Whether enough are left of their open term, or else of themselves, to open the next.
     fn can_open_term(&self, witnesses: &[NodeId]) -> bool {
-        let base = self.cx.ledger.terms(PanelId::of(witnesses)).and_then(|it| it.base.clone());
-        let terms = Terms { base, ..Terms::of(witnesses.into()) };
+        let terms = self.open_terms(witnesses);
         let is_retired = |node| self.cx.is_retired(node);
         let start = |node| terms.opened().and_then(|term| term.start_of(node));
         let answer = |node| {
@@ -125,13 +136,18 @@ impl Selection<'_> {
             let start = self.cx.sync.start_of(node).or_else(heard).or_else(seated);
             (!self.cx.is_retired(node)).then(|| start.unwrap_or(Sighting::unknown_start(node)))
         };
-        let parties = terms.parties();
-        let Some(since) = parties.iter().filter_map(|&node| ledger.retired_at(node)).max() else {
-            return false;
-        };
-        // Those that are left may have opened later terms, as the others were retired one by one.
         !terms.are_settled_by(answer, |node| ledger.is_destroyed(node))
-            && parties.into_iter().all(|it| self.cx.is_retired(it) || self.has_word_of(it, since))
+            && self.has_word_since_retirements(terms)
+    }
+
+    /// Whether some parties are retired, and all others have been heard of since. Those may have opened
+    /// later terms, as the rest were retired one by one.
+    fn has_word_since_retirements(&self, terms: &Terms) -> bool {
+        let parties = terms.parties();
+        let last = parties.iter().filter_map(|&node| self.cx.ledger.retired_at(node)).max();
+        last.is_some_and(|since| {
+            parties.into_iter().all(|it| self.cx.is_retired(it) || self.has_word_of(it, since))
+        })
     }
 
     /// Whether this node knows what the other knew at that mission time.

@@ -279,3 +279,28 @@ fn four_of_five_witnesses_accept_one_of_two_rivals_with_equal_bytes() {
         bench.run_until(|it| it.accepted.keys().any(|task| plans.contains(&task.plan)));
     assert!(has_accepted, "they wait for the fifth");
 }
+
+/// That takes two disks that are lost together, or an earlier release.
+#[test]
+fn one_of_two_rivals_goes_on_though_each_was_accepted_and_stopped_the_other() {
+    let (mut bench, plans) = submitted_apart_as(|version| {
+        let mut file = file_of(version, &["map"]);
+        file.blocks[0].inputs = vec!["early".into()];
+        file
+    });
+    regroup(&mut bench, &[&[0, 1, 2, 3, 4]]);
+    regroup(&mut bench, &[]);
+    let backups = [2, 4].map(|node| (node, bench.hosts[node].disk.clone()));
+    bench.put(0, "early", "early");
+    regroup(&mut bench, &[&[0, 2, 4]]);
+    backups.into_iter().for_each(|(node, disk)| bench.restart(node, disk));
+    bench.put(1, "early", "early");
+    (0..16).for_each(|_| regroup(&mut bench, &[&[1, 2, 3, 4]]));
+    let accepted = |it: &Bench, index| {
+        plans.iter().filter(|&&plan| it.accepted.contains_key(&TaskId { plan, index })).count()
+    };
+    assert_eq!(accepted(&bench, 0), 2);
+    regroup(&mut bench, &[&[0, 1, 2, 3, 4, 5]]);
+    bench.put(4, "late", "late");
+    assert!(run_until(&mut bench, |it| accepted(it, 1) == 1), "both plans are stopped");
+}
