@@ -121,7 +121,7 @@ fn a_cut_off_node_takes_a_plan_though_it_has_not_heard_who_replaced_the_retired_
     bench.link_all();
     run_for(&mut bench, 3 * HOUR);
     isolate(&mut bench, 5);
-    for gone in 1..4 {
+    for gone in 1..5 {
         isolate(&mut bench, gone);
         for node in [0, 5] {
             bench.command(node, Command::Retire(NodeId(gone as u16))).unwrap();

@@ -94,6 +94,10 @@ impl StorageMut<'_> {
             if free < needed {
                 return self.note_shortage(bytes, tenant, Err(free.saturating_sub(gap)));
             }
+            // Results that could give way now no longer can once they are announced.
+            if self.held_bytes().saturating_add(needed) > capacity {
+                return self.make_room(needed, tenant).map_err(|free| free.saturating_sub(gap));
+            }
         }
         self.make_room(bytes, tenant)
     }
