@@ -6,4 +6,6 @@
 
 **Change.** `roll` and `noise` have `checks_writes`, as the manual now asks of a program whose bytes vary. They then run as they did in 0.5.0. This changes the test's workload, and no second model has judged it. No check was changed.
 
-**Left.** A task whose input loses can still go back like this, and its `revision` does not show that it has.
+**Fix.** A task whose input loses must go back like this, but its `revision` did not show that it had, so a client could not tell which of two answers was the later. `revision` now ends with the number of results that were refused or deleted, if there are any.
+
+**Test.** `a_task_that_goes_back_to_waiting_with_the_same_token_counts_a_setback`, in crates/core/tests/nodes/mismatches.rs.

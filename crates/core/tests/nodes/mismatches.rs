@@ -1,8 +1,9 @@
 //! Differing runs whose bytes do not meet by themselves.
 
-use corvid_core::ids::TaskId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Sealing};
 use corvid_core::ledger::task::Marks;
+use corvid_core::needs::Needs;
 use corvid_core::node::inspect::Stage;
 use corvid_core::plan::{BlockDef, BlockKey, Output};
 use corvid_core::record::Record;
@@ -149,4 +150,32 @@ fn one_lost_disk_takes_no_acceptance_back_though_a_differing_run_turns_up() {
         assert!(is_flagged(&bench, task));
     }
     assert!(told > 2);
+}
+
+#[test]
+fn a_task_that_goes_back_to_waiting_with_the_same_token_counts_a_setback() {
+    let mut bench = Bench::new();
+    (bench.slow_jobs, bench.unsure) = (true, [5].into());
+    bench.link_all();
+    let keys = Needs { nodes: Some(vec![NodeId(5)]), ..Needs::default() }.into_keys();
+    let blocks = [block("roll", 1, &[], false), block("sum", 1, &["roll/1"], false)];
+    let blocks = blocks.map(|it| on(5, BlockDef { keys: keys.clone(), ..it }));
+    let sum = TaskId { plan: bench.submit(0, &plan(0..4, blocks.into())), index: 1 };
+    let report = |it: &Bench| it.hosts[0].node.inspect(0).task(sum).unwrap();
+    let finish = |bench: &mut Bench, index, wrong| {
+        let place = |it: &Bench| it.hosts[5].jobs.iter().position(|job| job.task.index == index);
+        assert!(bench.run_until(|it| place(it).is_some()));
+        let place = place(bench).unwrap();
+        bench.hosts[5].jobs.swap(0, place);
+        bench.finish(5, wrong);
+    };
+    finish(&mut bench, 0, true);
+    bench.unsure.clear();
+    finish(&mut bench, 1, false);
+    assert!(bench.run_until(|it| report(it).stage == Stage::Saved));
+    let before = report(&bench);
+    (0..2).for_each(|_| finish(&mut bench, 0, false));
+    assert!(bench.run_until(|it| report(it).stage == Stage::Waiting));
+    assert_eq!(report(&bench).token, before.token);
+    assert_eq!([before.setbacks, report(&bench).setbacks], [0, 1]);
 }

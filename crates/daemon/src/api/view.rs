@@ -211,7 +211,7 @@ pub fn task(node: &Inspector, report: TaskReport, replaced: bool) -> model::Task
         due_in_s: seconds_until(node, report.due),
         holder: report.holder.map(|holder| peer(node, holder)),
         lease_left_s: report.lease_left.map(seconds),
-        revision: report.token.map(revision).unwrap_or_default(),
+        revision: report.token.map(|it| revision(it, report.setbacks)).unwrap_or_default(),
         running: report.stage == Stage::Waiting && node.is_running(report.id),
         here: report.readable,
         empty: (report.readable || !has_result).then_some(report.empty),
@@ -226,10 +226,11 @@ pub fn task(node: &Inspector, report: TaskReport, replaced: bool) -> model::Task
     }
 }
 
-/// The fields by which tokens are ordered.
-fn revision(Token { epoch, issuer, hop, holder, .. }: Token) -> Vec<u64> {
+/// The fields by which tokens are ordered, and then the task's setbacks if it has had any.
+fn revision(Token { epoch, issuer, hop, holder, .. }: Token, setbacks: usize) -> Vec<u64> {
     let start = issuer.nonce.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
-    vec![epoch.into(), issuer.node.0.into(), start, hop.into(), holder.0.into()]
+    let token = [epoch.into(), issuer.node.0.into(), start, hop.into(), holder.0.into()];
+    token.into_iter().chain((setbacks > 0).then_some(setbacks as u64)).collect()
 }
 
 fn pack(node: &Inspector, copy: &Dataset) -> model::Pack {

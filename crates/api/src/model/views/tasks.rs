@@ -150,6 +150,7 @@ pub struct Task {
     /// The lease ends within this time. Then another node may claim the token.
     pub lease_left_s: Option<f64>,
     /// The run token's place in its merge order: epoch, issuing node and start, handoffs, holder.
+    /// Then comes the number of its results that were refused or deleted, if there are any.
     /// It compares lexicographically, and never falls as a node learns more. Empty once accepted.
     #[serde(default)]
     pub revision: Vec<u64>,

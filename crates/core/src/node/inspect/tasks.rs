@@ -27,6 +27,8 @@ pub struct TaskReport {
     pub due: Millis,
     pub holder: Option<NodeId>,
     pub token: Option<Token>,
+    /// How many of its results were refused or deleted. Each can send it back to waiting.
+    pub setbacks: usize,
     /// The most time that can pass before another node may claim it.
     pub lease_left: Option<Millis>,
     pub readable: bool,
@@ -134,7 +136,9 @@ impl<'a> Inspector<'a> {
         let amended = cell.and_then(|cell| cell.orders.as_ref()?.priority);
         let (held, result) = (held(cell), self.choose(&name, None).ok());
         let (readable, empty) = (result.is_some(), result.is_some_and(|it| it.is_empty_result()));
+        let is_lost = |run: &&Run| run.failure().is_none() && (!run.stands() || run.is_deleted());
         Some(TaskReport {
+            setbacks: cell.map_or(0, |cell| cell.runs.iter().filter(is_lost).count()),
             id,
             kind: block.kind.clone(),
             stage: self.stage(id),
