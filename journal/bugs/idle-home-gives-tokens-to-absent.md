@@ -11,4 +11,4 @@ The token goes to the lander, and the task waits for at least its lease, here 2.
 
 **Cost.** None seen.
 
-**Test.** [The script](../../tests/bugs/idle-home-gives-tokens-to-absent/README), which failed before and passes now, as does its control. No tester has tried the fix.
+**Tests.** [The script](../../tests/bugs/idle-home-gives-tokens-to-absent/README), and `a_home_without_slots_gives_its_work_to_a_peer_and_not_to_an_absent_lander` in crates/core/tests/nodes/absences.rs. Both fail without the fix.

@@ -8,7 +8,10 @@
 
 **Fix.** Witnesses count as lost only if the node is in contact with each that is left, or has heard of it since the last retirement.
 
-**Still open.** Such a rover still refuses a new plan with the default witnesses, and names others to use. By reading, it also still errs if a later term was opened without any of the members that are left.
+Such a rover also refused a new plan with the default witnesses. By the same rule it now takes the plan, and warns.
+`a_cut_off_node_takes_a_plan_though_it_has_not_heard_who_replaced_the_retired_witnesses`, in crates/core/tests/nodes/absences.rs, shows that.
+
+**Still open.** By reading, it still errs in both ways if a later term was opened without any of the members that are left.
 
 **Test.** `witnesses_count_as_lost_only_after_word_from_those_that_are_left` in crates/core/tests/nodes/dead_ends.rs failed without the fix. The tester's script and its control pass.
 

@@ -12,4 +12,7 @@ In the control only the first rover leaves.
 
 **Cost.** A rover that is away for longer just before a cut can again cost its team the votes.
 
-**Test.** [The script](../../tests/bugs/team-waits-for-rovers-that-left/README), which failed before and passes now, as does its control. No tester has tried the fix.
+**Tests.** [The script](../../tests/bugs/team-waits-for-rovers-that-left/README), and `the_last_rover_of_a_team_accepts_with_the_landers_if_the_others_left_hours_apart` in crates/core/tests/nodes/absences.rs. Both fail without the fix.
+
+**Still open.** If the second rover leaves within that gap, the last one waits: `known_issue_so_it_does_if_they_left_within_an_hour` is expected to fail.
+[No length of the gap](rover-off-costs-team-its-votes.md#why-no-length-serves-both) ends both waits.
