@@ -72,33 +72,6 @@ fn a_task_is_accepted_though_two_differing_runs_got_votes() {
 }
 
 #[test]
-#[should_panic(expected = "the acceptance is taken back")]
-fn a_result_that_only_a_lost_disk_knew_as_accepted_is_accepted_again_beside_a_differing_run() {
-    let (mut bench, task) = waiting(0..4, 2);
-    (0..NODES).for_each(|node| isolate(&mut bench, node));
-    bench.slow_jobs = true;
-    for node in [2, 3] {
-        bench.put(node, "raw/go", "go");
-        assert!(bench.run_until(|bench| !bench.hosts[node].jobs.is_empty()));
-        bench.finish(node, node == 2);
-    }
-    bench.link(1, 2);
-    assert!(bench.run_until(|it| it.hosts[1].node.ledger().task(task).unwrap().votes.len() == 2));
-    bench.link(0, 1);
-    while bench.accepted.is_empty() {
-        assert!(bench.deliver(1, 0) || bench.deliver(0, 1));
-    }
-    bench.restart(0, Default::default());
-    bench.restart(3, bench.hosts[3].disk.clone());
-    bench.cut(1, 2);
-    bench.link(2, 3);
-    assert!(bench.run_until(|it| it.hosts[2].node.ledger().task(task).unwrap().flagged()));
-    bench.slow_jobs = false;
-    bench.link_all();
-    assert!(bench.run_until(|it| it.finals.contains(&task)), "the acceptance is taken back");
-}
-
-#[test]
 #[should_panic(expected = "the last copy is gone")]
 fn full_keepers_spare_released_data_that_an_absent_node_has_pinned() {
     let mut bench = Bench::new();

@@ -141,8 +141,7 @@ fn the_two_sides_of_a_letter_link_settle_on_one_term() {
 }
 
 #[test]
-#[should_panic(expected = "where it reads as Some(BuiltOnFlagged)")]
-fn known_issue_a_lone_result_on_a_disputed_input_is_never_announced() {
+fn a_lone_result_on_a_disputed_input_is_announced() {
     let keys =
         "kind = 'work'\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '1h'\nverify = true";
     let tasks = format!(
