@@ -89,10 +89,12 @@ Each check was replaced, and `doctor.py` has nine forgeries for the new rules. `
 | --- | --- | --- |
 | 805 | `--faults leap,split,hidden_loss,kill,ferry,add` | None |
 | 806 | `--stories churn --archives 0 --rovers 3 --lander-disk 30MB --rover-disk 20MB` | None |
-| 807 | `--landers 1 --archives 0 --seconds 70 --age 4` | `all_finish` and `answers_last`: three tasks had their inputs, and ran only while the fleet aged |
+| 807 | `--landers 1 --archives 0 --seconds 70 --age 4` | `all_finish` and `answers_last`: three tasks had their inputs, and ran only while the fleet aged. It is [a bug](../../tests/bugs/wiped-rover-waits-for-own-frames/README) |
 | 808 | `--letters half --scale 300 --faults leap,split,kill,wipe,rollback,stutter` | None |
 | 809 | All stories and faults | None |
 | 810 | `--stories countermand,series,standing,cross --faults leap,split,kill,snip,ferry --seconds 90` | None |
+| 811 | `--teams 2 --rovers 6` | None |
+| 812 | `--rover-disk 6MB --lander-disk 200MB` | None |
 
 After 807, `empty_is_true` was made to compare only answers for the same state, since a task that has no result yet is not empty.
 
