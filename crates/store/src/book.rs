@@ -32,6 +32,9 @@ const SETUP: &str = "
     PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -512;";
 const LOG_BYTES: u64 = 512 << 10;
+/// Pages are indexed only with this much room for each of their bytes, in the index and its log.
+const ROOM_A_BYTE: u64 = 4;
+const LEAST_ROOM_BYTES: u64 = 512 << 10;
 /// Replaces the tables of disk format 1.6, whose lines were not linked. The one line is the [`END`].
 const CREATE: &str = "
     BEGIN;
@@ -434,6 +437,12 @@ impl Indexer {
     fn index_waiting(&mut self) -> Result<()> {
         if self.waiting.is_empty() {
             return Ok(());
+        }
+        // A failed try keeps the room that it took, and the reserve may have given that up for records.
+        let bytes: usize = self.waiting.values().map(|page| page.most_bytes()).sum();
+        let dir = self.reader.path.with_file_name("");
+        if directory::available(&dir)? < ROOM_A_BYTE * bytes as u64 + LEAST_ROOM_BYTES {
+            return Err(Error::Full(dir));
         }
         let pages = self.waiting.clone();
         write(self.connect()?, &pages).at(&self.reader.path)?;

@@ -142,6 +142,7 @@ impl Committer {
         }
         self.add_open_backups(&changes);
         durable::sync(&self.store.0.heap.dir, pending.files.values())?;
+        self.store.require_same_directory()?;
         changes.commits = (!changes.layouts.is_empty()).then_some(self.tally.commits + 1);
         let table = &mut self.table;
         let written = self.reserve.spend_on(|| match table.write(&changes) {
@@ -227,6 +228,7 @@ impl Committer {
     /// Does what guards against later damage, and no commit waits for: it writes the backups that
     /// are missing, if there is room, indexes the book and syncs the tally. An error is that of a commit.
     pub fn catch_up(&mut self) -> Result<()> {
+        self.store.require_same_directory()?;
         let shared = &self.store.0;
         if shared.heap.room()? > 0 && shared.state.lock().ask_for_backups(&shared.lookups) {
             self.commit_records()?;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,17 @@ pub fn lock_within(path: &Path, patience: Duration) -> Result<File> {
             Err(_) => std::thread::sleep(Duration::from_millis(10)),
         }
     }
+}
+
+/// Fails if the path no longer leads to the directory that was locked, as after a mount. Open files would
+/// then be in one store, and those that go by their paths in another.
+pub fn require_same(dir: &Path, lock: &File) -> Result<()> {
+    let [named, locked] =
+        [dir.metadata(), lock.metadata()].map(|it| it.map(|it| (it.dev(), it.ino())));
+    if named.at(dir)? == locked.at(dir)? {
+        return Ok(());
+    }
+    Err(std::io::Error::other("the folder was replaced or mounted over while in use")).at(dir)
 }
 
 /// Creates a directory and its missing parents, each durably.

@@ -4,7 +4,7 @@
 //! given up a slice at a time, so that a program that is still filling the disk gets little of it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
@@ -28,7 +28,12 @@ pub struct Reserve {
 impl Reserve {
     pub fn open(path: &Path, wanted: u64) -> Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
-        let held = file.metadata().at(path)?.len();
+        let found = file.metadata().at(path)?;
+        // A sparse copy makes a hole of it.
+        let held = if found.blocks() * 512 < found.len() { 0 } else { found.len() };
+        if held < found.len() {
+            file.set_len(held).at(path)?;
+        }
         Ok(Self { path: path.into(), file, held, wanted, has_inodes: false })
     }
 

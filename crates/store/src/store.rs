@@ -23,7 +23,7 @@ use crate::sound::SoundItem;
 use crate::stage::{StagedBytes, Stager};
 use crate::users::Users;
 use crate::vault::{self, Lookups, Stowed};
-use crate::{book, verify};
+use crate::{book, directory, verify};
 
 /// Bounds the commit that makes up for missing backups.
 const BACKUPS_AT_ONCE: usize = 64;
@@ -393,7 +393,12 @@ impl Store {
     /// Gives the room that [`Committer::retire`](crate::Committer::retire) has freed back to the
     /// file system. An error loses nothing.
     pub fn sweep(&self) -> Result<()> {
+        self.require_same_directory()?;
         self.0.heap.sweep()
+    }
+
+    pub(crate) fn require_same_directory(&self) -> Result<()> {
+        directory::require_same(&self.0.heap.dir.with_file_name(""), &self.0._lock)
     }
 
     /// The state, with this pack in it if it is stored.

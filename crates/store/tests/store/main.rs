@@ -12,6 +12,7 @@ mod open_packs;
 mod packs;
 mod reuse;
 mod support;
+mod surroundings;
 mod terms;
 mod tmpfs;
 mod transfers;

@@ -1,0 +1,82 @@
+//! The store is copied into place, or mounted over, or has little room around it.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use corvid_core::book::{Fact, Line, Page};
+use corvid_core::io::Write;
+use corvid_core::record::Record;
+use tempfile::tempdir;
+
+use crate::device::Device;
+use crate::support::*;
+use crate::tmpfs::{Tmpfs, in_own_namespace};
+
+fn copy(from: &Path, to: &Path) {
+    let mut cp = Command::new("cp");
+    assert!(cp.args(["-aT", "--sparse=always"]).args([from, to]).status().unwrap().success());
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_power_cut_soon_after_a_restore_loses_nothing() {
+    let (backup, device) = (tempdir().unwrap(), Device::new());
+    let packs = [0, 1].map(|seq| Sample::new(seq, &[KB]));
+    Disk::open(backup.path()).put(&packs[0]);
+    copy(backup.path(), &device.data());
+    let mut disk = Disk::open(&device.data());
+    disk.put(&packs[1]);
+    device.cut_power(disk);
+    let disk = Disk::open(&device.data());
+    assert_eq!(disk.damage, []);
+    assert!(packs.iter().all(|pack| disk.read(pack.id()).unwrap() == pack.bytes));
+}
+
+#[test]
+fn a_reserve_that_a_copy_made_a_hole_of_is_taken_again() {
+    let (backup, dir) = (tempdir().unwrap(), tempdir().unwrap());
+    drop(Disk::open(backup.path()));
+    copy(backup.path(), dir.path());
+    drop(Disk::open(dir.path()));
+    assert!(dir.path().join("reserve").metadata().unwrap().blocks() * 512 >= MB as u64);
+}
+
+/// A rename has the same effect on paths as a mount.
+#[test]
+fn a_store_whose_place_another_has_taken_confirms_and_frees_nothing() {
+    let dir = tempdir().unwrap();
+    let [data, real, hidden] = ["data", "real", "hidden"].map(|name| dir.path().join(name));
+    let [kept, deleted] = [0, 1].map(|seq| Sample::new(seq, &[2 * MB]));
+    Disk::open(&real).put(&kept);
+    let mut disk = Disk::open(&data);
+    disk.put(&deleted);
+    disk.store.apply(deleting(deleted.id()));
+    disk.committer.commit().unwrap();
+    std::fs::rename(&data, hidden).and_then(|()| std::fs::rename(real, &data)).unwrap();
+
+    _ = disk.committer.collect();
+    disk.store.apply(vec![Write::Put(Record::Throttle(1, 1))]);
+    assert!(disk.committer.commit().is_err());
+    drop(disk);
+    assert!(Disk::open(&data).read(kept.id()).unwrap() == kept.bytes);
+}
+
+#[test]
+fn an_index_that_does_not_fit_leaves_the_room_to_the_records() {
+    if !in_own_namespace() {
+        return;
+    }
+    let mount = tempdir().unwrap();
+    let (tmpfs, dir) = (Tmpfs::mount(mount.path()), mount.path().join("data"));
+    let mut disk = Disk::open(&dir);
+    let line = |k| Line { name: format!("{k:060}").into(), fact: Fact::Born(id(0)) };
+    disk.commit(vec![Write::Put(Record::Page(
+        id(1),
+        Page((0..20_000).map(line).collect()).into(),
+    ))]);
+    let free = || rustix::fs::statvfs(&dir).map(|it| it.f_bavail * it.f_frsize).unwrap() as usize;
+    std::fs::write(tmpfs.filler(), vec![1; free() - MB]).unwrap();
+    disk.committer.catch_up().unwrap();
+    assert_eq!(free(), MB);
+}
