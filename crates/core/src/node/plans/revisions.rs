@@ -12,6 +12,7 @@ use crate::fleet::Fleet;
 use crate::ids::{PlanId, TaskId, ranges_of};
 use crate::ledger::runs::Lattice;
 use crate::ledger::task::TaskCell;
+use crate::ledger::undoing::UNTOLD_ORDERS;
 use crate::node::access::PlansMut;
 use crate::plan::{Plan, Revision, Series};
 
@@ -107,6 +108,21 @@ impl PlansMut<'_> {
         }
     }
 
+    /// The same for those of these tasks in which such a cancel has met a retry that crossed it.
+    fn confirm_overridden(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let is_revived = |cell: &TaskCell| {
+            let mut cancels = cell.orders.iter().flat_map(|it| it.stops.standing_cancels());
+            !cell.closed && cell.is_overridden() && cancels.any(|it| it.number <= UNTOLD_ORDERS)
+        };
+        if self.cx.ledger.tasks(plan, tasks).any(|(_, cell)| is_revived(cell)) {
+            for tasks in self.plans.replaced(plan) {
+                self.cx
+                    .ledger
+                    .apply(plan, tasks, |_, it| it.replacement().filter(|_| is_revived(it)));
+            }
+        }
+    }
+
     /// Takes a plan that has just been taken up.
     pub(super) fn inherit_orders(&mut self, id: PlanId) {
         for (plan, tasks) in
@@ -124,6 +140,7 @@ impl PlansMut<'_> {
         if !self.plans.has_revisions() || !self.cx.has_recovered() {
             return;
         }
+        self.confirm_overridden(plan, tasks.clone());
         let cells = self.cx.ledger.tasks(plan, tasks);
         let crossed = Vec::from_iter(cells.filter_map(|(tasks, it)| Some((tasks, it.bequest()?))));
         let Some(old) = crossed.first().and_then(|_| self.plans.get(&plan)) else { return };

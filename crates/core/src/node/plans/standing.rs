@@ -210,7 +210,11 @@ impl Standing {
             let file = def.standing_file().expect("it is a repeat");
             let [own, shared] = [repeat.standing, file].map(|id| cx.ledger.standing_orders(id));
             // An order from before disk format 1.7 is for one id alone, and must not stop the others.
-            if own.0.is_subset(&shared.0) { file } else { repeat.standing }
+            let old = StandingOrders(own.0.difference(&shared.0).cloned().collect());
+            let tasks = cx.ledger.header(plan).map_or(0, |header| header.tasks);
+            let is_stopped = !old.0.is_empty()
+                && old.called_off(tasks).contains(&repeat.last.unwrap_or(u32::MAX));
+            if is_stopped { repeat.standing } else { file }
         };
         let file = *self.files.entry(repeat.standing).or_insert_with(file);
         let latest = (plan, repeat.clone());

@@ -154,3 +154,39 @@ fn the_reader_of_a_retired_rovers_frame_is_stuck_only_if_that_is_known_to_have_e
         assert!(bench.run_until(|it| !it.finals.is_empty()));
     }
 }
+
+/// The most memory that this process has had, in kB. Each test has a process of its own.
+fn peak_memory() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+/// Each of 20,000 maps reads the 200 tiles that another plan makes of this input. Gives how many tasks of
+/// the maps' plan are stuck, and the memory that the answer took.
+fn ask_about_interleaved_plans(input: &str) -> (usize, u64) {
+    let mut bench = Bench::new();
+    let blocks =
+        vec![block("mesh", 1, &["go"], false), block("map", 20_000, &["tile/{1..200}"], false)];
+    let maps = bench.submit(0, &plan(0..4, blocks));
+    let tiles = plan(0..4, vec![block("tile", 200, &[input], false)]);
+    let tiles = bench.submit(1, &PlanDef { name: "tiles".into(), ..tiles });
+    bench.link(0, 1);
+    assert!(bench.run_until(|it| it.hosts[0].node.inspect(0).plan(tiles).is_some()));
+    let (view, before) = (bench.hosts[0].node.inspect(0), peak_memory());
+    let stuck = view.with_suppliers(view.plan_state(maps).unwrap()).stuck_tasks().len();
+    (stuck, peak_memory().saturating_sub(before))
+}
+
+#[test]
+fn a_question_about_large_plans_that_read_each_other_takes_little_memory() {
+    let (stuck, memory) = ask_about_interleaved_plans("mesh/1");
+    assert_eq!(stuck, 0);
+    assert!(memory < 40_000, "it took {memory} kB");
+}
+
+#[test]
+#[should_panic(expected = "the cycle is not found")]
+fn a_cycle_among_large_plans_is_found() {
+    assert_eq!(ask_about_interleaved_plans("map/1").0, 20_000, "the cycle is not found");
+}

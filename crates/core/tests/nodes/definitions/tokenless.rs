@@ -3,7 +3,11 @@
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order, SizeLimits};
 use corvid_core::ledger::clocks::CLAIM_MARGIN;
+use corvid_core::ledger::runs::Shared;
+use corvid_core::ledger::shard::Reach;
+use corvid_core::ledger::{Header, Shard};
 use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 
 use crate::bench::{Bench, Disk, NODES};
@@ -139,5 +143,39 @@ fn tasks_that_were_cancelled_before_the_plan_left_its_minter_never_run() {
     bench.command(MINTER, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
     cut_before_the_tokens(&mut bench, plan);
     bench.link_among(0..MINTER);
+    assert!(!bench.run_until(|it| !it.runs.is_empty()), "cancelled tasks run");
+}
+
+#[test]
+#[should_panic(expected = "it needs its tokens")]
+fn a_group_runs_a_plan_of_release_0_4_0_without_its_tokens() {
+    let mut bench = Bench::new();
+    bench.submit(MINTER, &survey(3 * HOUR));
+    let mut disk = bench.hosts[MINTER].disk.clone();
+    disk.retain(|_, record| super::defines_a_plan(record));
+    for record in disk.values_mut() {
+        if let Record::Shard(_, Shard::Header(header)) = record {
+            *header = Shared::new(Header { leases: Default::default(), ..Header::clone(header) });
+        }
+    }
+    bench.restart(0, disk);
+    bench.link_among(0..MINTER);
+    assert!(bench.run_until(|it| !it.runs.is_empty()), "it needs its tokens");
+}
+
+#[test]
+#[should_panic(expected = "cancelled tasks run")]
+fn in_a_large_fleet_a_distant_keeper_of_their_inputs_runs_no_cancelled_tasks() {
+    let mut bench = Bench::in_a_large_fleet();
+    let def = PlanDef { blocks: survey(3 * HOUR).blocks, ..plan(5..7, Vec::new()) };
+    let plan = bench.submit(MINTER, &def);
+    let tasks = std::iter::once(0..TASKS).collect();
+    bench.command(MINTER, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+    let mut disk = bench.hosts[MINTER].disk.clone();
+    disk.retain(|_, it| matches!(it, Record::Shard(key, _) if key.reach() == Reach::All));
+    bench.restart(2, disk);
+    bench.put(2, "raw/1", "one");
+    bench.link(2, 3);
+    assert!(bench.run_until(|it| it.now >= 47 * HOUR));
     assert!(!bench.run_until(|it| !it.runs.is_empty()), "cancelled tasks run");
 }

@@ -132,3 +132,24 @@ fn the_cancel_by_which_an_earlier_release_replaced_a_task_does_not_stop_its_succ
     assert!(replaced.orders.as_ref().unwrap().stops.has_cancel(id));
     assert_eq!(stages(&bench, latest(&bench, plan)[0].task), [Stage::Waiting; NODES]);
 }
+
+#[test]
+fn a_retry_that_crosses_a_revision_of_an_earlier_release_revives_no_replaced_task() {
+    let mut bench = Bench::new();
+    let plan = bench.submit(0, &waiting("1"));
+    meet(&mut bench);
+    order(&mut bench, 1, plan, Order::Retry);
+    revise(&mut bench, 0, plan, waiting("2")).unwrap();
+    bench.wait(MINUTE);
+    let id = OrderId { number: 1, ..bench.hosts[0].node.next_order() };
+    let cell = TaskCell::of_orders(Orders { stops: Stops::cancel(id, []), ..Orders::default() });
+    let key = ShardKey::Tasks(BatchId { plan, number: 0 });
+    let record = Record::Shard(key, Shard::Tasks(Runs::single(0..1, cell).into()));
+    let mut disk = bench.hosts[0].disk.clone();
+    disk.retain(|_, it| matches!(it, Record::Shard(..)));
+    disk.insert(record.key(), record);
+    bench.restart(0, disk);
+    meet(&mut bench);
+    assert_ne!(latest(&bench, plan)[0].task.plan, plan);
+    assert_eq!(stages(&bench, TaskId { plan, index: 0 }), [Stage::Cancelled; NODES]);
+}
