@@ -15,10 +15,12 @@ use smallvec::SmallVec;
 use crate::book::Part;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PackId};
+use crate::ledger::copies::PackCell;
 use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
+use crate::node::storage::Stored;
 use crate::time::{HOUR, Millis, SECOND};
 
 /// A stem is a whole name, or ends with one of these, or is empty.
@@ -138,6 +140,10 @@ impl NamesMut<'_> {
             || self.storage.custody().highest_role() == Role::Rover
     }
 
+    fn compares_stems(&self) -> bool {
+        self.is_last_stop(self.cx.me) || !self.names.stems.undrained.is_empty()
+    }
+
     /// Finds the raw data that stays undrained while another node may keep a rival, as where only
     /// rovers link two landers. It asks for no poll, since a node that has a link gets them anyway.
     pub(super) fn look_for_undrained(&mut self) {
@@ -147,14 +153,21 @@ impl NamesMut<'_> {
         self.names.stems.next_look = self.cx.now + LOOK_GAP;
         let earlier = std::mem::take(&mut self.names.stems.undrained);
         let (cx, me) = (&self.cx, self.cx.me);
-        let is_other_stop = |it| it != me && self.is_last_stop(it) && !cx.suspects.is_silent(it);
-        if cx.fleet.nodes.len() <= FEW_KEEPERS
-            || !self.is_last_stop(me)
-            || !cx.fleet.ids().any(is_other_stop)
-        {
+        let is_stop = self.is_last_stop(me);
+        let is_other_stop =
+            |it| it != me && (self.is_last_stop(it) || !is_stop) && !cx.suspects.is_silent(it);
+        if cx.fleet.nodes.len() <= FEW_KEEPERS || !cx.fleet.ids().any(is_other_stop) {
             return;
         }
-        for stored in self.storage.shelf().packs().filter(|it| it.undrained) {
+        // On a rover, only what has outlasted any ordinary cut without reaching a lander.
+        let is_stranded = |stored: &Stored| {
+            let has_landed =
+                |cell: &PackCell| cell.keepers().any(|it| cx.fleet.role(it) > Role::Rover);
+            stored.waited(cx.now) > cx.fleet.silence
+                && cx.ledger.pack(stored.manifest.id).is_some_and(|cell| !has_landed(cell))
+        };
+        let undrained = self.storage.shelf().packs().filter(|it| it.undrained);
+        for stored in undrained.filter(|it| is_stop || is_stranded(it)) {
             let pack = stored.manifest.id;
             self.names.stems.undrained.insert(pack, earlier.contains_key(&pack));
             if earlier.get(&pack) == Some(&false) {
@@ -193,7 +206,7 @@ impl NamesMut<'_> {
                     if stems_of(stem).flat_map(|stem| stems.of(stem)).any(|&it| it != maker) {
                         self.review_under(stem, None);
                     }
-                } else if self.is_last_stop(self.cx.me) {
+                } else if self.compares_stems() {
                     // Other makers' names may lie here without a stem. The maker's own were reviewed
                     // when another's stem first covered them.
                     self.review_under(stem, Some(maker));
@@ -206,7 +219,7 @@ impl NamesMut<'_> {
     pub(super) fn may_be_shared(&self, name: &str, maker: NodeId) -> bool {
         let stems = &self.names.stems;
         !stems.makers.is_empty()
-            && self.is_last_stop(self.cx.me)
+            && self.compares_stems()
             && stems.nearest(name).is_some_and(|makers| makers != [maker])
     }
 }

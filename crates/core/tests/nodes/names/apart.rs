@@ -79,7 +79,6 @@ fn rovers_compare_their_data_once_every_lander_is_retired() {
 }
 
 #[test]
-#[should_panic(expected = "Ambiguous")]
 fn data_that_never_reaches_a_lander_is_compared_too() {
     for rival in [0, 2] {
         let mut bench = Bench::new();
