@@ -46,6 +46,7 @@ impl Lookup<'_> {
 impl NamesMut<'_> {
     /// Takes a pack that has left the shelf.
     pub fn enter_departed(&mut self, pack: &Manifest) {
+        self.seek_if_doubted(pack.id);
         if Bug::ForgetNames.is_planted() {
             return;
         }

@@ -265,10 +265,10 @@ impl NamesMut<'_> {
         };
         let is_made = |name| self.plans.producer_of(name).is_some();
         let is_left_out = |name| self.lookup().left_out(name).is_some();
-        if self.cx.ledger.is_forgotten(pack)
-            || roll.0.iter().any(clashes)
+        let concerns_seals = self.cx.ledger.is_forgotten(pack) || roll.names().any(is_left_out);
+        if roll.0.iter().any(clashes)
             || roll.names().any(is_made)
-            || roll.names().any(is_left_out) && !self.lookup().is_lost_unsent(pack)
+            || concerns_seals && !self.lookup().is_lost_unsent(pack)
         {
             self.publish_roll(pack, roll, Audience::Fleet);
         } else if roll.names().any(|name| self.may_be_shared(name, pack.start.node)) {

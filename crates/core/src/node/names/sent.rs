@@ -5,15 +5,20 @@
 //! *missing*. So is one that a peer tells of. Whoever has it or its page publishes its
 //! [roll](super::rolls).
 //!
+//! A release without a list may or may not have offered a pack that has no receipt. Such a pack is both
+//! listed and missing until it is offered. If it rots first, only the other nodes can tell if it exists.
+//!
 //! A seal needs evidence that no name is lacking: either the list is whole and the roll of each
 //! missing pack in it has come, or two [sweeps](crate::sync::sweeps) have passed since the last loss
 //! was made known. Time is no evidence, so only a retired node is given up on.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::{Effect, Write};
+use crate::ledger::clocks::Clocks;
 use crate::ledger::copies::PackCell;
 use crate::node::access::{Lookup, NamesMut};
 use crate::record::{Missing, Record, Sign};
@@ -39,14 +44,14 @@ impl Sent {
         self.packs.contains(Sign::Started.of(start))
     }
 
-    /// Whether it is the twin of a start that is in the list, and so numbers only results.
-    fn is_twin(&self, start: StartId) -> bool {
+    /// Whether it is the twin of a start that is in the list or has a clock, and so numbers only results.
+    fn is_twin(&self, start: StartId, clocks: &Clocks) -> bool {
         let first_of = |start| self.packs.from(PackId { start, seq: 0 }).next();
         let is_listed = |start| {
             self.has_start(start)
                 || first_of(start).is_some_and(|it| it.start == start && !Sign::is_any(it))
         };
-        !is_listed(start) && is_listed(start.twin())
+        !is_listed(start) && (is_listed(start.twin()) || clocks.knows(start.twin()))
     }
 
     /// Whether the list has a gap that the store does not know of.
@@ -65,6 +70,17 @@ fn has_left(cell: &PackCell, maker: NodeId) -> bool {
 }
 
 impl Lookup<'_> {
+    /// The ids under which starts are known to have numbered results, and so no raw data. It takes a
+    /// pass over the copy tokens.
+    pub fn starts_of_results(self) -> BTreeSet<StartId> {
+        let twins = self.cx.clocks.beacons(self.cx.now).map(|it| it.start.twin());
+        let mut starts = BTreeSet::from_iter(twins);
+        self.cx
+            .ledger
+            .visit_packs(|start, _, cell| starts.extend(cell.has_destination().then_some(start)));
+        starts
+    }
+
     /// Whether a pack of this node's has left the shelf without any other node having had it.
     pub(super) fn is_lost_unsent(self, pack: PackId) -> bool {
         self.is_unsent(pack) && !self.storage.shelf().has(pack)
@@ -74,7 +90,8 @@ impl Lookup<'_> {
         let (me, cell) = (self.cx.me, self.cx.ledger.pack(pack));
         // One that was still open has no tokens.
         let had_no_keeper = cell.map_or(pack.start == self.cx.start, |cell| !has_left(cell, me));
-        pack.start.node == me && !self.names.sent.packs.contains(pack) && had_no_keeper
+        let Sent { packs, missing, .. } = &self.names.sent;
+        pack.start.node == me && (!packs.contains(pack) || missing.contains(pack)) && had_no_keeper
     }
 }
 
@@ -84,9 +101,15 @@ impl NamesMut<'_> {
         if self.cx.spec().role > Role::Rover && self.storage.shelf().used_bytes > 0 {
             self.list(Sign::Used.of_node(self.cx.me));
         }
+        let mut found = PackSet::default();
         let offered = self.cx.step.effects.iter().flat_map(Effect::consigned);
         for pack in Vec::from_iter(offered.filter(|&pack| self.holds_own_raw(pack))) {
             self.list(pack);
+            found.extend(Some(pack).filter(|&it| self.names.sent.missing.contains(it)));
+        }
+        if !found.is_empty() {
+            self.names.sent.missing = self.names.sent.missing.without(&found);
+            self.write_missing();
         }
     }
 
@@ -144,21 +167,26 @@ impl NamesMut<'_> {
 
     /// Lists all that may have been offered before the list began.
     fn fill_list(&mut self) {
-        let had_list = self.names.sent.offered().next().is_some();
+        let (had_list, mut has_doubts) = (self.names.sent.offered().next().is_some(), false);
         let (book, shelf) = (&self.cx.book, self.storage.shelf());
         let stored = shelf.packs().map(|it| it.manifest.id);
         let all = stored.chain(shelf.stowed.inventory.packs.iter()).chain(book.packs().iter());
         for pack in Vec::from_iter(all.filter(|pack| pack.start.node == self.cx.me)) {
             self.storage.forget_reads();
             // Without an earlier list, one on the shelf may have been taken though no receipt came.
-            if self.lookup().is_unsent(pack) && (had_list || !self.storage.shelf().has(pack)) {
+            let is_unsent = self.lookup().is_unsent(pack);
+            if is_unsent && (had_list || !self.storage.shelf().has(pack)) {
                 continue;
             }
             if self.holds_own_raw(pack)
                 || self.cx.book.page(pack).is_some_and(|page| page.raw().next().is_some())
             {
                 self.list(pack);
+                has_doubts |= is_unsent && self.names.sent.missing.insert(pack);
             }
+        }
+        if has_doubts {
+            self.write_missing();
         }
         for pack in Vec::from_iter(self.names.sent.missing.iter()) {
             self.list(pack);
@@ -167,9 +195,13 @@ impl NamesMut<'_> {
 
     /// After a loss under an earlier release, the tokens are no news any more.
     fn note_missing_before_list(&mut self) {
-        let mut packs = Vec::new();
+        let (mut packs, of_results) = (Vec::new(), self.lookup().starts_of_results());
         let mut visit = |start: StartId, seqs: Range<u32>, cell: &PackCell| {
-            let may_be_raw = || !cell.has_destination() && !self.names.sent.is_twin(start);
+            let may_be_raw = || {
+                !cell.has_destination()
+                    && !of_results.contains(&start)
+                    && !self.names.sent.is_twin(start, &self.cx.clocks)
+            };
             if start.node == self.cx.me && has_left(cell, start.node) && may_be_raw() {
                 packs.extend(seqs.map(|seq| PackId { start, seq }));
             }
@@ -192,7 +224,7 @@ impl NamesMut<'_> {
     /// Takes in the packs and starts of this node that peers have told of, and that it did not know.
     fn note_hearsay(&mut self) {
         let (sent, mut lost) = (&self.names.sent, std::mem::take(&mut self.cx.ledger.lost_packs));
-        lost.retain(|pack| !sent.is_twin(pack.start));
+        lost.retain(|pack| !sent.is_twin(pack.start, &self.cx.clocks));
         // Every start that has a generation lists itself.
         let is_founded = sent.packs.contains(Sign::Founded.of_node(self.cx.me));
         let beacons = self.cx.clocks.beacons(self.cx.now);
@@ -215,10 +247,22 @@ impl NamesMut<'_> {
         }
         if has_news {
             sent.has_news = true;
-            let (packs, since) = (sent.missing.runs().collect(), self.cx.mission_time());
-            self.cx.write(Write::Put(Record::Missing(Missing { packs, since })));
+            self.write_missing();
             self.ask_every_node();
         }
+    }
+
+    /// Takes a pack that has left the shelf. If others may have it unbeknown, they are asked at once.
+    pub(super) fn seek_if_doubted(&mut self, pack: PackId) {
+        if self.names.sent.missing.contains(pack) && self.lookup().is_unsent(pack) {
+            self.cx.ledger.forget_packs(&[pack]);
+            self.ask_every_node();
+        }
+    }
+
+    fn write_missing(&mut self) {
+        let (packs, since) = (self.names.sent.missing.runs().collect(), self.cx.mission_time());
+        self.cx.write(Write::Put(Record::Missing(Missing { packs, since })));
     }
 
     fn ask_every_node(&mut self) {
@@ -242,7 +286,8 @@ impl NamesMut<'_> {
         self.note_hearsay();
         self.names.sent.has_news = false;
         let (sent, shelf) = (&self.names.sent, self.storage.shelf());
-        let is_told = |pack| self.names.rolls.is_public(pack) || shelf.has(pack);
+        let is_booked = |pack| self.cx.book.has(pack) && !self.lookup().is_unsent(pack);
+        let is_told = |pack| self.names.rolls.is_public(pack) || shelf.has(pack) || is_booked(pack);
         let untold = sent.missing.iter().filter(|&pack| !Sign::is_any(pack) && !is_told(pack));
         let untold = Vec::from_iter(untold);
         if !untold.iter().any(|&pack| sent.packs.contains(pack))

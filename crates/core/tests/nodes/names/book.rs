@@ -4,6 +4,7 @@ mod stand_ins;
 
 use corvid_core::ids::{Hash, NodeId, PackId, StartId};
 use corvid_core::io::{Command, Event, Order, Refusal, Reply, Sealing, Staged};
+use corvid_core::ledger::clocks::Beacon;
 use corvid_core::ledger::copies::PackCell;
 use corvid_core::ledger::posts::Print;
 use corvid_core::ledger::runs::{Runs, digest_of};
@@ -576,18 +577,59 @@ fn a_seal_waits_after_a_restore_that_passes_for_the_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "a gather would wait")]
 fn a_seal_leaves_out_an_unoffered_frame_that_rots_after_an_upgrade_without_a_list() {
+    for is_closed in [true, false] {
+        let mut bench = Bench::new();
+        bench.put(ROVER, "raw/1", "one");
+        if is_closed {
+            bench.command(ROVER, Command::Flush).unwrap();
+        }
+        upgrade_list(&mut bench);
+        let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+        bench.handle(ROVER, Event::Rotten(pack));
+        bench.put(ROVER, "raw/2", "two");
+        bench.link_all();
+        pass(&mut bench, 1);
+        assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"], "a gather would wait for it");
+    }
+}
+
+#[test]
+fn it_lists_such_a_frame_if_only_its_receipt_was_lost() {
     let mut bench = Bench::new();
     bench.put(ROVER, "raw/1", "one");
     bench.command(ROVER, Command::Flush).unwrap();
     let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+    let mut disk = bench.hosts[ROVER].disk.clone();
+    disk.retain(|key, _| !matches!(key, RecordKey::Sent(_)));
+    bench.messages_of_a_meeting(ROVER, 4);
+    assert!(bench.transfer(ROVER, 4));
+    bench.hosts[ROVER].disk = disk;
     upgrade_list(&mut bench);
     bench.handle(ROVER, Event::Rotten(pack));
     bench.put(ROVER, "raw/2", "two");
-    bench.link_all();
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
     pass(&mut bench, 1);
-    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"], "a gather would wait for it");
+    assert!(waits(&mut bench));
+    bench.link(0, 4);
+    pass(&mut bench, 1);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/1", "raw/2"]);
+}
+
+#[test]
+fn released_results_of_a_start_without_frames_hold_up_no_seal_after_the_upgrade() {
+    let mut bench = Bench::new();
+    let start = StartId { node: NodeId(ROVER as u16), nonce: *b"before" };
+    let key = ShardKey::Packs(SeriesId::of(PackId { start: start.twin(), seq: 0 }));
+    let swept = Runs::single(0..1, PackCell::default().release(true));
+    let clock = Beacon { start, generation: 0, reading_s: 60, age_s: 0, shelved_s: 0 };
+    let records = [Record::Shard(key, Shard::Packs(swept.into())), Record::Clocks(vec![clock])];
+    bench.restart(ROVER, records.map(|it| (it.key(), it)).into());
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/1", "one");
+    pass(&mut bench, 1);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/1"]);
 }
 
 /// `raw/1` is backed up in an open pack, and then released. If the rover `restarts` in between, no
