@@ -10,4 +10,7 @@
 
 **Test.** `a_bad_first_sector_of_the_database_costs_no_record`.
 
-**Cost.** One more copy of the database in that start. If other pages are bad as well as the first, the node still does not start.
+**Cost.** One more copy of the database in that start.
+
+**A second fix.** The node still did not start if another page was bad too. The copy now has zeros for such pages, provided that most can be read, which shows that the disk is not away.
+`a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad` failed without that.

@@ -42,14 +42,19 @@ impl Device {
         self.sync();
     }
 
-    /// Maps a file's first block to the device's last, and cuts that off.
-    pub fn lose_first_block(&self, file: &str) {
+    /// Maps these blocks of a file to the device's last, and cuts those off.
+    pub fn lose_blocks(&self, file: &str, blocks: &[u64]) {
         self.unmount();
+        for (block, place) in blocks.iter().zip((0..32768).rev()) {
+            self.run(&format!(
+                "debugfs -w -R 'bmap /data/{file} {block} {place}' box/disk > /dev/null 2>&1"
+            ));
+        }
         self.run(&format!(
-            "debugfs -w -R 'bmap /data/{file} 0 32767' box/disk > /dev/null 2>&1
-            e2fsck -fy box/disk > /dev/null 2>&1 || [ $? = 1 ]
+            "e2fsck -fy box/disk > /dev/null 2>&1 || [ $? = 1 ]
             mount -o loop box/disk on
-            truncate -s -4096 box/disk; losetup -c $(findmnt -no SOURCE on)"
+            truncate -s -{} box/disk; losetup -c $(findmnt -no SOURCE on)",
+            4096 * blocks.len()
         ));
     }
 

@@ -174,6 +174,23 @@ fn a_database_whose_log_has_a_bad_inode_goes_by_another_name_until_that_is_mende
 
 #[test]
 #[ignore = "needs root, to mount a loop device"]
+fn a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad() {
+    let device = Device::new();
+    let mut disk = Disk::open(&device.data());
+    disk.put(&sample(1));
+    disk.commit(vec![Write::Put(Record::DepartedCompressed(0, 1, vec![7; 50 * KB]))]);
+    drop(disk);
+    let pages = device.data().join("records.db").metadata().unwrap().len() / 4096;
+    device.lose_blocks("records.db", &[0, pages - 1]);
+    let disk = Disk::open(&device.data());
+    assert!(matches!(disk.damage[..], [Damage::Database(_), ..]), "{:?}", disk.damage);
+    assert_eq!(disk.read(id(1)).unwrap(), sample(1).bytes);
+    drop(disk);
+    assert_eq!(Disk::open(&device.data()).damage, []);
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
 fn a_bad_first_sector_of_the_database_costs_no_record() {
     let device = Device::new();
     let mut disk = Disk::open(&device.data());
@@ -181,7 +198,7 @@ fn a_bad_first_sector_of_the_database_costs_no_record() {
     // No backup could bring this one back.
     disk.commit(vec![Write::Put(Record::DepartedCompressed(0, 1, vec![7; 50 * KB]))]);
     drop(disk);
-    device.lose_first_block("records.db");
+    device.lose_blocks("records.db", &[0]);
     let disk = Disk::open(&device.data());
     assert!(matches!(disk.damage[..], [Damage::Database(_), ..]), "{:?}", disk.damage);
     assert_eq!((disk.records.len(), disk.read(id(1)).unwrap()), (2, sample(1).bytes));
