@@ -10,6 +10,13 @@ A tester that is a model found it on real nodes. It was a hole in [the rule for 
 
 **Test.** `a_seal_waits_after_a_backup_from_before_the_upgrade_is_restored_with_its_list` in crates/core/tests/nodes/names/book.rs, and `a_list_of_an_earlier_release_has_a_gap_if_it_is_younger_than_its_contents` in crates/store/tests/store/book.rs. Both failed before the fix.
 
-**Cost.** If `keys/` was copied just before the upgrade, the next seal waits for every node. A restore that keeps no times, or writes over the list, is noticed only if a node in reach has heard of the upgraded one.
+**A second fix.** A developer that is a model read three more ways in: a restore over the old files, a copy without its times, and a backup of 0.4.0, which has no list.
+An earlier list now has a gap if an anchor lies beside it, or if the store's count of commits has not been written since its file was made.
+`a_list_of_an_earlier_release_has_a_gap_if_it_was_restored_over_a_later_one` and `the_list_that_begins_on_a_copy_of_an_earlier_store_has_a_gap` failed without that.
+The test of a used fleet of 0.5.0 copies its stores, and so was taken for a restore. It now gives that file the times of a store that ran in place.
 
-**Open.** Such a node is in the very state of its first upgrade. Only a wait for every node after every upgrade would end that, against promise 4. `a_seal_waits_after_a_restore_that_passes_for_the_upgrade` is expected to fail.
+**Cost.** If `keys/` or `data/` was copied just before the upgrade, the next seal waits for every node.
+
+**Open.** Take a rover that stops on 0.5.0 and is upgraded a day later. Take another that is upgraded at once, gives a frame to a node that then leaves, and is rolled back to a snapshot a day later.
+Both have the same bytes and file times, and hear the same from their peers. So either the first waits for absent nodes, against promise 4, or the second seals short.
+A copy without times that takes over 20 ms for that one small file passes too. `a_seal_waits_after_a_restore_that_passes_for_the_upgrade` is expected to fail.

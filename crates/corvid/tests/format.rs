@@ -519,6 +519,9 @@ async fn a_used_fleet_of_release_0_5_0_keeps_its_orders_revisions_pins_seals_and
     for list in ["sent", "sent.copy"] {
         std::fs::copy(kept.join("lander-1/sent.copy"), keys.join(list)).unwrap();
     }
+    // A store that has run in place was written after its files were made. This one would pass for a backup.
+    let tally = std::fs::File::open(nodes[0].settings().data.join("commits")).unwrap();
+    tally.set_modified(std::time::SystemTime::now() + Duration::from_secs(1)).unwrap();
     // The second start reads what the first wrote.
     for _ in 0..2 {
         fleet.kill_all();

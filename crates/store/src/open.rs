@@ -66,6 +66,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     }
     directory::drop_spares(dir);
     let mut found = if database.exists() { Found::Sound } else { Found::Absent };
+    if owner.as_ref().is_some_and(|owner| owner.is_old) && tally::is_as_copied(dir) {
+        found = Found::EarlierCopy;
+    }
     let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let stats = heap::stats(&heap_dir)?;

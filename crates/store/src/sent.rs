@@ -13,6 +13,8 @@
 //!
 //! `chmod` changes the anchor's time too. So the store's `FORMAT` file has a sign as well, which stands
 //! in while the anchor exists: a store that was not restored has the latest copy of the list.
+//! A `chmod` of both leaves neither sign, so a clean stop writes a *receipt* for the list's entries, which
+//! the next start deletes. It is bound to its own time of birth, so no restore brings a valid one back.
 
 use std::fs::File;
 use std::ops::Range;
@@ -77,6 +79,8 @@ pub enum SentFlaw {
 pub enum Found {
     Absent,
     Sound,
+    /// It is of an earlier format, and no node has run on it since it was copied.
+    EarlierCopy,
     Damaged,
 }
 
@@ -85,6 +89,21 @@ pub struct SentList {
     /// The list itself, if it can be written, and then its copies.
     files: Vec<SentFile>,
     path: PathBuf,
+    /// All entries, once the list has been opened.
+    entries: Option<PackSet>,
+}
+
+impl Drop for SentList {
+    fn drop(&mut self) {
+        // Without a receipt, the next start has only the signs.
+        let receipt = self.receipt();
+        if let Some(entries) = &self.entries
+            && let Ok(file) = File::create_new(&receipt)
+            && let Some(digest) = self.digest_for_receipt(entries)
+        {
+            _ = file.write_all_at(&digest, 0);
+        }
+    }
 }
 
 impl SentList {
@@ -108,9 +127,12 @@ impl SentList {
         let store_sign = list.sign_with(&store.join(FORMAT), start);
         let has_same_store = store_sign.is_some_and(|sign| all.contains(sign));
         // The node fills a new list, or that of an earlier release, from its store.
-        let begins = !Sign::Started.is_in(&all) && !is_copy && (!existed || state != Found::Absent);
-        let is_whole = is_sound && (is_original || has_same_store && anchor.exists() || begins);
-        let mut signs = vec![Sign::Started.of(start)];
+        // An anchor beside such a list was left by a later start, over which it has been restored.
+        let is_restored = is_copy || anchor.exists() || state == Found::EarlierCopy;
+        let begins =
+            !Sign::Started.is_in(&all) && !is_restored && (!existed || state != Found::Absent);
+        let is_latest = list.take_receipt(&all)? || has_same_store;
+        let is_whole = is_sound && (is_original || is_latest && anchor.exists() || begins);
         if !is_whole {
             flaws.push(SentFlaw::Gap(path.into()));
         }
@@ -118,6 +140,10 @@ impl SentList {
             all.insert(Sign::Gap.of(start));
             list.add(&[Sign::Gap.of(start)], reserve)?;
         }
+        // No crash may leave an anchor beside a list without a start.
+        all.insert(Sign::Started.of(start));
+        list.add(&[Sign::Started.of(start)], reserve)?;
+        let mut signs = Vec::new();
         if !is_original {
             let made = reserve.spend_on(|| {
                 File::create(&anchor).and_then(|file| file.sync_all()).at(&anchor)?;
@@ -131,7 +157,30 @@ impl SentList {
         all.extend(signs);
         let record =
             |(start, seqs): Run| Record::Sent(PackId { start, seq: seqs.start }, seqs.len() as u32);
-        Ok((list, all.runs().map(record).collect(), flaws))
+        let records = list.entries.insert(all).runs().map(record).collect();
+        Ok((list, records, flaws))
+    }
+
+    fn receipt(&self) -> PathBuf {
+        with_suffix(&self.path, ".receipt")
+    }
+
+    fn digest_for_receipt(&self, entries: &PackSet) -> Option<[u8; 8]> {
+        let birth =
+            |path: &Path| path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok();
+        let own = birth(&self.receipt()).filter(|it| !it.is_zero())?;
+        let marks = (own, birth(&self.path)?, Vec::from_iter(entries.runs()));
+        Some(xxh3_64(&encode(&marks)).to_le_bytes())
+    }
+
+    /// Whether the last start stopped with just these entries.
+    fn take_receipt(&self, entries: &PackSet) -> Result<bool> {
+        let Ok(found) = std::fs::read(self.receipt()) else { return Ok(false) };
+        let is_valid = self.digest_for_receipt(entries).is_some_and(|it| found == it);
+        if std::fs::remove_file(self.receipt()).is_ok() && sync_folder_of(&self.path).is_ok() {
+            return Ok(is_valid);
+        }
+        self.remove_anchor().map(|()| false)
     }
 
     fn anchor(&self) -> PathBuf {
@@ -168,12 +217,15 @@ impl SentList {
                 Err(error) => flaws.push(error.into()),
             }
         }
-        (Self { files, path: path.into() }, all, flaws)
+        (Self { files, path: path.into(), entries: None }, all, flaws)
     }
 
     /// Makes these durable in one file, since the next start mends the others.
     pub fn add(&mut self, packs: &[PackId], reserve: &mut Reserve) -> Result<()> {
         let (mut is_durable, mut is_listed) = (false, packs.is_empty());
+        if let Some(entries) = &mut self.entries {
+            entries.extend(packs.iter().copied());
+        }
         for file in &mut self.files {
             let (is_list, has_failed) = (file.path == self.path, !file.unwritten.is_empty());
             let mut add = || file.add(packs.iter().copied(), !is_durable).at(&file.path);
@@ -182,7 +234,14 @@ impl SentList {
             is_durable |= added.is_ok();
             is_listed |= is_list && added.is_ok();
         }
-        if is_listed || self.path.as_os_str().is_empty() || !self.anchor().exists() {
+        if is_listed || self.path.as_os_str().is_empty() {
+            return Ok(());
+        }
+        self.remove_anchor()
+    }
+
+    fn remove_anchor(&self) -> Result<()> {
+        if !self.anchor().exists() {
             return Ok(());
         }
         let unwritable = |cause| Error::Unlisted { path: self.path.clone(), cause };

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -65,6 +65,14 @@ pub fn is_copy(dir: &Path, heap: &BTreeMap<u64, Stat>) -> bool {
         || noted(WRITTEN_OFFSET).is_some_and(|it| own.changed.0.abs_diff(it as i64) > TIME_STEP_S)
         || heap.values().any(|it| it.changed > it.written.max(own.changed));
     is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap))
+}
+
+/// Whether the count has not been written since its file was made, as in a copy with or without its times.
+pub fn is_as_copied(dir: &Path) -> bool {
+    // No node makes its store and commits a pack as quickly as a copy writes this file.
+    let copying = Duration::from_millis(if read(dir) > Some(0) { 20 } else { 0 });
+    let file = directory::small_file(dir, TALLY).metadata();
+    file.and_then(|it| Ok(it.created()? + copying > it.modified()?)).unwrap_or(false)
 }
 
 pub struct Tally {

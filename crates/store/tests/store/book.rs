@@ -183,9 +183,25 @@ fn a_list_of_sent_packs_that_may_lack_some_has_a_gap_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "chmod")]
 fn a_change_of_all_modes_leaves_the_list_whole() {
-    assert_gaps_after(&[("chmod -R go-rwx keys data", false)]);
+    assert_gaps_after(&[
+        ("chmod -R go-rwx keys data", false),
+        ("cp -a old/* .; chmod -R go-rwx keys data", true),
+        ("rm -f old/keys/sent.receipt; cp -a old/* .", true),
+        ("rm -f keys/sent.receipt; cp -a old/* .", true),
+    ]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "chmod")]
+fn so_does_one_that_comes_with_a_crash() {
+    assert_gaps_after(&[("rm -f keys/sent.receipt; chmod -R go-rwx keys data", false)]);
+}
+
+#[test]
+fn a_list_of_an_earlier_release_has_a_gap_if_it_was_restored_over_a_later_one() {
+    assert_gaps_after(&[("truncate -s 0 keys/sent keys/sent.copy data/sent.copy", true)]);
 }
 
 fn assert_gaps_after(faults: &[(&str, bool)]) {
@@ -222,6 +238,21 @@ fn a_list_of_an_earlier_release_has_a_gap_if_it_is_younger_than_its_contents() {
         }
         let has_birth = file.metadata().unwrap().created().is_ok();
         assert_eq!(Sign::Gap.is_in(&start_and_list(&data, &list, &[]).0), is_copy && has_birth);
+    }
+}
+
+#[test]
+fn the_list_that_begins_on_a_copy_of_an_earlier_store_has_a_gap() {
+    // How long after its birth the count of commits was last written.
+    for (ms, is_copy) in [(0, true), (60_000, false)] {
+        let home = tempfile::tempdir().unwrap();
+        let (data, list) = (home.path().join("data"), home.path().join("sent"));
+        Disk::open(&data).put(&crate::support::Sample::new(0, &[1]));
+        std::fs::write(data.join("FORMAT"), "corvid store 1.4\nrover-1\n").unwrap();
+        let tally = std::fs::File::open(data.join("commits")).unwrap();
+        let Ok(born) = tally.metadata().unwrap().created() else { return };
+        tally.set_modified(born + std::time::Duration::from_millis(ms)).unwrap();
+        assert_eq!(Sign::Gap.is_in(&start_and_list(&data, &list, &[]).0), is_copy);
     }
 }
 
