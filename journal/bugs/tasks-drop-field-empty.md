@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](tasks-call-empty-result-full.md) left the field out where the node cannot tell.
 
-**Fix.** It is null there. The Rust client of 0.5.0 cannot parse that. Knowing it by its headers, and giving it `false`, was built and taken out again: that kept a wrong answer, and code, just for an old program.
+**Fix.** It is null there. The Rust client of 0.5.0 cannot parse that, and [gets `false`](previous-command-cannot-list-tasks.md).
 
 **Test.** `a_node_without_a_result_does_not_say_whether_it_is_empty` in crates/corvid/tests/planner/reacting/folders.rs failed without the fix. The tester's script and its control pass.
 
-**Cost.** A program of the user's that insists on a boolean must allow null. Planners must upgrade their `corvid` command with the nodes.
+**Cost.** A program of the user's that insists on a boolean must allow null.

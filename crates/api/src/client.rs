@@ -59,6 +59,7 @@ impl Client {
         let http = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
+            .user_agent(concat!("corvid/", env!("CARGO_PKG_VERSION")))
             .connect_timeout(CONNECT_TIMEOUT)
             .build()?;
         Ok(Self { http, base, credential: credential.trim().to_owned(), author: String::new() })

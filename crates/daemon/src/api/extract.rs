@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::{ACCEPT, USER_AGENT};
 use axum::http::request::Parts;
-use corvid_api::{Code, limits};
+use corvid_api::{Code, Task, headers, limits};
 use corvid_core::plan::{MAX_SPAN, check_name};
 use corvid_core::time::Millis;
 use futures_util::StreamExt;
@@ -37,6 +38,30 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
         decoded.map_err(|_| invalid("the query is not UTF-8"))?;
         let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|error| invalid(error.body_text()))
+    }
+}
+
+/// What the caller can parse.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    /// It is the Rust client of 0.5.0 or earlier, which fails a whole answer for a null `empty`.
+    needs_booleans: bool,
+}
+
+impl FromRequestParts<Api> for Dialect {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        let has = |name: &str| parts.headers.contains_key(name);
+        let needs_booleans =
+            has(headers::AUTHOR) && has(ACCEPT.as_str()) && !has(USER_AGENT.as_str());
+        Ok(Self { needs_booleans })
+    }
+}
+
+impl Dialect {
+    pub fn task(self, task: Task) -> Task {
+        Task { empty: task.empty.or(self.needs_booleans.then_some(false)), ..task }
     }
 }
 

@@ -201,7 +201,11 @@ pub fn count_stuck(parts: &[Part]) -> Stuck {
 
 /// List a plan's tasks
 #[utoipa::path(get, path = "/v1/tasks", params(TasksQuery), responses((status = 200, body = View<Page<Task>>)))]
-pub async fn tasks(State(api): State<Api>, Query(query): Query<TasksQuery>) -> Answer<Page<Task>> {
+pub async fn tasks(
+    State(api): State<Api>,
+    dialect: extract::Dialect,
+    Query(query): Query<TasksQuery>,
+) -> Answer<Page<Task>> {
     let limit = extract::page_size(query.limit)?;
     let after = query.after.as_deref().unwrap_or("0");
     let (revision, from) = after.split_once(':').map_or((None, after), |(id, it)| (Some(id), it));
@@ -239,7 +243,7 @@ pub async fn tasks(State(api): State<Api>, Query(query): Query<TasksQuery>) -> A
     let row = move |node: &Inspector, (task, replaced)| {
         let filter = TaskFilter { stage, holder, ..TaskFilter::default() };
         let task = node.task(task).filter(|task| filter.admits(task.stage, task.holder));
-        task.map(|task| view::task(node, task, replaced))
+        task.map(|task| dialect.task(view::task(node, task, replaced)))
     };
     Ok(Json(api.rows(stale, tasks, row).await?.into_page(next)))
 }

@@ -14,7 +14,7 @@ use corvid_core::node::inspect::{
 use corvid_formats::values::show_size;
 
 use super::Api;
-use super::extract::Query;
+use super::extract::{Dialect, Query};
 use super::refusal::{Result, refuse};
 use super::view::{self, Answer};
 
@@ -25,7 +25,11 @@ const LOST: &str = "seems to be lost: this node had it, and knows of no copy now
 
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
-pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<Why> {
+pub async fn why(
+    State(api): State<Api>,
+    dialect: Dialect,
+    Query(query): Query<NameQuery>,
+) -> Answer<Why> {
     let programs = api.handle.kinds().programs;
     let obstacles = obstacles(&api, &query).await?;
     api.view(query.stale, move |node| {
@@ -109,7 +113,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             Result::Ok(Why {
                 sentence: format!("{name} {predicate}{author}{absence}{gate}{editions}{pins}."),
                 edition_of: task.as_ref().and_then(|it| super::editions::full_name(node, it)),
-                task: task.map(|task| view::task(node, task, is_replaced)),
+                task: task.map(|task| dialect.task(view::task(node, task, is_replaced))),
                 released: node.is_released(&name),
                 datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
                 outputs,

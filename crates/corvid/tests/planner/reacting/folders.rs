@@ -217,6 +217,20 @@ fn a_node_without_a_result_does_not_say_whether_it_is_empty() {
 }
 
 #[test]
+fn the_rust_client_of_earlier_releases_gets_no_null_for_empty() {
+    let basin = with_only_the_news();
+    let address = basin.fleet.node("r1").settings().api_address().unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for call in ["tasks?plan=p", "why?name=mesh/cloud"] {
+        let request = client.get(format!("http://{address}/v1/{call}"));
+        let request =
+            request.header("authorization", basin.credential("r1")).header("corvid-author", "");
+        let text = basin.runtime.block_on(async { request.send().await?.text().await }).unwrap();
+        assert!(text.contains(r#""empty":false"#), "{text}");
+    }
+}
+
+#[test]
 fn results_are_asked_for_though_their_priority_is_full() {
     let basin = with_only_the_news();
     let names = Vec::from_iter((0..4096).map(|it| format!("raw/{it}")));
