@@ -1,11 +1,16 @@
 # The count of lost packs never falls
 
-**Open.** A developer that is a model read it, in [listing what is lost](../decisions/listing-what-is-lost.md).
+A developer that is a model read it, in [listing what is lost](../decisions/listing-what-is-lost.md).
 
 **How it shows.** A rover is retired with the only copy of a result. The task runs again and is accepted, so nothing is missing. One pack still counts as lost.
 
 **Cause.** The count comes from copy tokens, which do not say what a pack held.
 
-**Not tried.** Dropping a pack from the count on a guess could hide lost raw data. Its token would have to say that it held only results, which changes what is stored and sent.
+**Fix.** The pack's id does say: a start numbers its results under a twin of its own id. An id is known for such a twin by the start's clock, or by any pack of it that has reached a destination.
+Such a pack that was never saved counts only while a task still lacks a result that went with its node.
 
-**Test.** `a_pack_no_longer_counts_as_lost_once_its_results_are_made_again` in crates/core/tests/nodes/names/lost.rs is expected to fail.
+**Test.** `a_pack_no_longer_counts_as_lost_once_its_results_are_made_again` in crates/core/tests/nodes/names/lost.rs failed before.
+
+**Cost.** A second pass over the tokens, if an unsaved pack is lost. Lost logs of failed runs are not counted. Nor are results that were just moved out of a rotten pack, whose other keeper still has them.
+
+**Open.** The count stays for data that is put again, and for the results of an earlier start that delivered none, once its clock is forgotten. `nor_does_one_whose_raw_data_is_put_again` is expected to fail.

@@ -435,6 +435,7 @@ class Unsaved(TypedDict):
     keepers: list[SoleKeeper]
     away: list[SoleKeeper]
     lost: list[SoleKeeper]
+    regional: bool
 
 
 class Forecast(TypedDict):

@@ -42,6 +42,9 @@ pub fn loss(node: &str, packs: u32) -> String {
     )
 }
 
+pub const REGIONAL_LOSSES: &str =
+    "This node may not know of packs that were lost in distant basins; ask a lander there.";
+
 /// `a`, `a and b`, `a, b and c`.
 pub fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();

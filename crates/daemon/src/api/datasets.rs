@@ -94,10 +94,10 @@ pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> 
             keepers.sort_by_key(|keeper| Reverse(keeper.packs));
             keepers
         };
-        let Shortfalls { sole, away, lost } = node.shortfalls();
+        let Shortfalls { sole, away, lost, is_regional: regional } = node.shortfalls();
         let [keepers, mut away, lost] = [sole, away, lost].map(most_first);
         away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
-        Ok((node.catalog(), Unsaved { keepers, away, lost, ..Unsaved::default() }))
+        Ok((node.catalog(), Unsaved { keepers, away, lost, regional, ..Unsaved::default() }))
     };
     let count = |(catalog, unsaved): (Catalog, _), _: &_| {
         let (datasets, bytes) = catalog.unsaved();

@@ -107,6 +107,9 @@ pub struct Unsaved {
     /// The retired nodes that had the last known copy of some packs, most first.
     #[serde(default)]
     pub lost: Vec<SoleKeeper>,
+    /// The fleet has over 128 nodes, so the lists may leave out the packs of distant basins.
+    #[serde(default)]
+    pub regional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

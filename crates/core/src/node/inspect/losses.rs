@@ -3,7 +3,8 @@
 //! Lost means that no other copy is known. One in a cache, or whose acknowledgment is on its way, can
 //! still turn up.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -15,6 +16,7 @@ use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
+use crate::sync::is_scoped;
 
 /// Numbers of packs, by node.
 #[derive(Default)]
@@ -23,8 +25,11 @@ pub struct Shortfalls {
     pub sole: BTreeMap<NodeId, u32>,
     /// It is out of contact, and has one of the two copies.
     pub away: BTreeMap<NodeId, u32>,
-    /// It is retired, and had the last known copy. No pack counts for two nodes.
+    /// It is retired, and had the last known copy. No pack counts for two nodes. Packs of results
+    /// that were never saved count only while a task still lacks a result that went with that node.
     pub lost: BTreeMap<NodeId, u32>,
+    /// The fleet is so large that this node follows only the packs of its region.
+    pub is_regional: bool,
 }
 
 impl Inspector<'_> {
@@ -45,16 +50,22 @@ impl Inspector<'_> {
     /// It takes a pass over all copy tokens, and over the runs of open plans.
     pub fn shortfalls(&self) -> Shortfalls {
         let (cx, mut found) = (&self.node.cx, Shortfalls::default());
+        found.is_regional = is_scoped(&cx.fleet, &cx.limits);
         let is_missed = |node| self.is_retired(node) || self.is_away(node);
+        let of_results = LazyCell::new(|| self.node.lookup().starts_of_results());
+        let mut unsaved_results = BTreeMap::new();
         self.visit_packs_at_risk(is_missed, |start, seqs, tokens| {
             let packs = seqs.len() as u32;
             match cx.live_keepers(tokens).collect::<SmallVec<[_; 2]>>()[..] {
                 [] => {
                     let Some(retired) = self.last_keeper(tokens) else { return };
+                    // Nothing in such a pack was accepted, so its tasks run again.
+                    let is_made_again = !tokens.was_saved() && of_results.contains(&start);
+                    let lost = if is_made_again { &mut unsaved_results } else { &mut found.lost };
                     for seq in seqs {
                         match self.spare_copy(PackId { start, seq }, tokens) {
                             Some(node) => *found.sole.entry(node).or_default() += 1,
-                            None => *found.lost.entry(retired).or_default() += 1,
+                            None => *lost.entry(retired).or_default() += 1,
                         }
                     }
                 }
@@ -70,29 +81,36 @@ impl Inspector<'_> {
         for _ in self.node.storage.shelf().packs().filter(|pack| pack.open) {
             *found.sole.entry(cx.me).or_default() += 1;
         }
-        self.add_packs_of_unsaved_runs(&mut found);
+        for maker in self.makers_of_unsaved_runs() {
+            match unsaved_results.get(&maker) {
+                Some(packs) => *found.lost.entry(maker).or_default() += packs,
+                None if self.is_retired(maker) => _ = found.lost.entry(maker).or_insert(1),
+                None => _ = found.sole.entry(maker).or_insert(1),
+            }
+        }
         found
     }
 
     /// Another node tells of a run at once, and of its pack only once that is closed. So the maker of
     /// an unsaved result has a pack at least.
-    fn add_packs_of_unsaved_runs(&self, found: &mut Shortfalls) {
-        let cx = &self.node.cx;
+    fn makers_of_unsaved_runs(&self) -> BTreeSet<NodeId> {
+        let (cx, mut found) = (&self.node.cx, BTreeSet::new());
         for (plan, known) in self.node.plans.open() {
             for (tasks, cell) in cx.ledger.tasks(plan, 0..known.header.tasks) {
                 let mut makers = live_runs(cell).map(|run| run.id.start.node);
                 if cell.closed || live_runs(cell).any(|run| run.marks.has(Marks::SAVED)) {
                     continue;
                 } else if let Some(maker) = makers.find(|&node| !self.is_retired(node)) {
-                    found.sole.entry(maker).or_insert(1);
-                } else if live_runs(cell).any(|run| !found.lost.contains_key(&run.id.start.node))
+                    found.insert(maker);
+                } else if live_runs(cell).any(|run| !found.contains(&run.id.start.node))
                     && let Some(maker) =
                         tasks.into_iter().find_map(|index| self.lost_result(TaskId { plan, index }))
                 {
-                    found.lost.entry(maker).or_insert(1);
+                    found.insert(maker);
                 }
             }
         }
+        found
     }
 
     /// [`Shortfalls::lost`], which takes no pass while no node is retired.

@@ -205,7 +205,6 @@ fn an_unsealed_frame_is_called_lost_though_the_home_never_had_it() {
 }
 
 #[test]
-#[should_panic(expected = "it counts for good")]
 fn a_pack_no_longer_counts_as_lost_once_its_results_are_made_again() {
     let (mut bench, rover) = (Bench::new(), NodeId(ROVER as u16));
     bench.submit(ROVER, &plan(WITNESSES, vec![near(ROVER, block("t", 1, &[], false))]));
@@ -219,4 +218,19 @@ fn a_pack_no_longer_counts_as_lost_once_its_results_are_made_again() {
     bench.link_among(0..ROVER);
     assert!(bench.run_until(|it| it.accepted.len() == 1));
     assert!(bench.run_until(|it| lost(it).is_empty()), "it counts for good");
+}
+
+#[test]
+#[should_panic(expected = "it counts for good")]
+fn nor_does_one_whose_raw_data_is_put_again() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.command(ROVER, Command::Flush).unwrap();
+    bench.messages_of_a_meeting(ROVER, 0);
+    bench.cut(ROVER, 0);
+    bench.command(0, Command::Retire(NodeId(ROVER as u16))).unwrap();
+    bench.link_among(0..ROVER);
+    bench.put(0, "raw/1", "one");
+    let is_whole = |bench: &Bench| bench.hosts[0].node.inspect(0).lost_packs().is_empty();
+    assert!(bench.run_until(is_whole), "it counts for good");
 }
