@@ -12,4 +12,7 @@
 
 **Test.** `a_placeholder_that_would_stay_in_the_environment_is_refused_in_a_new_file_only` in crates/formats/tests/as_written.rs failed without the fix. The tester's script and its control pass.
 
-**Cost.** A fleet that already runs with such a kind goes on as before, until its file next passes through `init`.
+**A second fix.** A fleet that already had such a kind went on accepting empty results. Now no node runs a kind that has `{output}` in `environment` and not in `command`, and `why` gives the cure.
+`a_kind_that_has_its_output_only_in_a_variable_does_not_run` in crates/daemon/src/programs.rs failed without that.
+
+**Cost.** Such a kind's tasks wait until the fleet file is mended, even if its program meant the word as plain text. Results that were accepted before stay, and need a `redo`.

@@ -29,6 +29,11 @@ impl Kind {
         self.command.as_ref().is_some_and(|words| words.iter().all(|word| word != "{args}"))
     }
 
+    /// Whether only a variable has `{output}`. Its program would write to a scratch file of that name.
+    pub fn misplaces_output(&self) -> bool {
+        !self.mentions("{output}") && self.environment.values().any(|it| mentions(it, "{output}"))
+    }
+
     /// A variable in which a placeholder would reach the program as text, and what to say of it.
     pub fn environment_flaw(&self) -> Option<(&str, String)> {
         self.environment.iter().find_map(|(key, value)| {

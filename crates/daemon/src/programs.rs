@@ -166,6 +166,9 @@ impl Guard {
         {
             return Some(cause.into());
         }
+        if kind.misplaces_output() {
+            return Some("{output} is not filled in within `environment`; move it to `command`, and run `corvid init`".into());
+        }
         if let Err(cause) = Reach::of(kind).recall() {
             return Some(cause.to_string());
         }
@@ -366,6 +369,20 @@ mod tests {
                 assert_eq!(guard.has_rotted("k"), is_found);
             }
             assert_eq!(guard.allows("k", &guard.identities("k")), !is_found);
+        }
+    }
+
+    #[test]
+    fn a_kind_that_has_its_output_only_in_a_variable_does_not_run() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("p"), "one").unwrap();
+        for (value, runs) in [("{output}", false), ("${output}", true), ("{args}", true)] {
+            let kind = format!("[kind.k]\ncommand=['./p']\nenvironment={{OUT='{value}'}}");
+            let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], &kind));
+            let mut charter = Charter::parse(&source).unwrap();
+            charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
+            let guard = Guard::new(Arc::new(charter), Vouches::default());
+            assert_eq!(guard.allows("k", &guard.identities("k")), runs, "{value}");
         }
     }
 
