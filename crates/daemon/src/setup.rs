@@ -132,9 +132,11 @@ impl Setup {
     }
 
     fn on(charter: Charter, settings: Settings) -> Result<Self, Error> {
-        // Without them only signed programs run, which is no reason not to start.
+        // Some kinds may then be left to other nodes, which is no reason not to start.
         let warn = |error: &_| tracing::warn!(%error, "cannot keep track of the programs");
-        let vouches = Vouches::renew(&settings, &charter).inspect_err(warn).unwrap_or_default();
+        let vouches = Vouches::renew(&settings, &charter)
+            .inspect_err(warn)
+            .unwrap_or_else(|_| Vouches::unaffected_by(&settings, &charter));
         let charter = Arc::new(charter);
         let programs = Guard::new(charter.clone(), vouches);
         let mut fleet = charter.fleet.clone();

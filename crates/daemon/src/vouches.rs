@@ -161,21 +161,38 @@ impl Vouches {
 
     /// Whether the kind's vouch is still the one that is stored.
     pub(crate) fn stands(&self, kind: &str) -> bool {
-        let stored = fs::read(&self.file).ok().and_then(|it| toml::from_slice::<Self>(&it).ok());
+        let stored = Self::stored_in(&self.file);
         let word = |vouches: &Self| vouches.of(kind).map(|it| (it.version.clone(), it.serial));
         stored.is_some_and(|stored| word(&stored) == word(self))
     }
 
     /// Brings the node's vouches up to date for a start on this charter.
     pub fn renew(settings: &Settings, charter: &Charter) -> Result<Self, SettingsError> {
+        Self::change(settings, charter, |vouches| vouches.take_up_all(settings, charter))
+    }
+
+    /// For when they cannot be renewed: the stored ones that a renewal would leave as they are.
+    pub(crate) fn unaffected_by(settings: &Settings, charter: &Charter) -> Self {
+        let (file, notes) = (path(settings), old_notes(settings));
+        let is_current = |it: &Self| notes.is_none() || notes == it.inherited_from;
+        let stored = Self::stored_in(&file).filter(is_current).unwrap_or_default();
+        let mut vouches = Self { home: Home::of(settings), file, ..stored.clone() };
+        vouches.take_up_all(settings, charter);
+        vouches.kinds.retain(|name, vouch| stored.of(name) == Some(vouch));
+        vouches
+    }
+
+    fn stored_in(file: &Path) -> Option<Self> {
+        toml::from_slice(&fs::read(file).ok()?).ok()
+    }
+
+    fn take_up_all(&mut self, settings: &Settings, charter: &Charter) {
         let latest = read_latest(settings);
-        Self::change(settings, charter, |vouches| {
-            for (name, kind) in charter.fleet.kinds.iter().filter(|it| it.1.command.is_some()) {
-                if programs::answers(kind) {
-                    vouches.take_up(charter, name, kind, latest);
-                }
+        for (name, kind) in charter.fleet.kinds.iter().filter(|it| it.1.command.is_some()) {
+            if programs::answers(kind) {
+                self.take_up(charter, name, kind, latest);
             }
-        })
+        }
     }
 
     /// `latest` is the time of the latest charter that the node has run on.

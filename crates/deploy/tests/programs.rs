@@ -440,3 +440,17 @@ fn a_bundle_needs_no_vouch_whatever_signs_the_nodes_path_has() {
         );
     }
 }
+
+#[test]
+fn vouches_that_cannot_be_stored_hold_back_only_the_kinds_that_changed() {
+    let node = Node::at_version_1();
+    fs::create_dir(node.vouches().with_added_extension("draft")).unwrap();
+    let command = [node.path("sh"), node.path("script")];
+    node.sign_kind(
+        &format!("k={{version='1',command={command:?}}}\nkind.new={{command={command:?}}}"),
+        &[],
+    );
+    assert!(node.runs_after_a_start());
+    node.sign(2);
+    assert!(!node.runs_after_a_start());
+}
