@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use tar::{Archive, Builder, EntryType, Header};
 
@@ -63,6 +64,27 @@ pub fn entries(folder: &Path) -> Result<impl Iterator<Item = Result<Entry, Error
         }
     };
     Ok(std::iter::from_fn(move || Some(open(pending.pop()?, &mut pending))))
+}
+
+/// The size of a file, and when it was last written.
+pub type Stamp = (u64, Option<SystemTime>);
+
+pub fn stamp(file: fs::Metadata) -> Stamp {
+    (file.len(), file.modified().ok())
+}
+
+/// Those of `path` and of all that can be found under it.
+pub fn stamps(path: &Path) -> Vec<Stamp> {
+    let inside = |path: &Path| sorted_last_first(path, path).unwrap_or_default();
+    let (mut found, mut pending) = (Vec::from_iter(path.metadata().map(stamp)), inside(path));
+    while let Some(path) = pending.pop() {
+        let Ok(file) = path.symlink_metadata() else { continue };
+        if file.is_dir() {
+            pending.extend(inside(&path));
+        }
+        found.push(stamp(file));
+    }
+    found
 }
 
 /// Writes the archive of all the [`entries`] of `folder`.

@@ -1,15 +1,15 @@
 //! Streaming a file, a folder or standard input to a node.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
+use corvid_tree::{Stamp, stamp, stamps};
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, stat};
 use rustix::stdio::dup2_stdin;
 use tokio::sync::mpsc;
@@ -151,19 +151,12 @@ impl Source {
         Ok(hash)
     }
 
-    /// The size of each file, and when it was last written.
-    fn stamp(&self) -> Vec<(u64, Option<SystemTime>)> {
-        let stamp = |file: Metadata| (file.len(), file.modified().ok());
+    fn stamp(&self) -> Vec<Stamp> {
         match self {
             Self::Stdin => Vec::from_iter(
                 Redirected::stdin().and_then(|stdin| stdin.file.metadata().ok()).map(stamp),
             ),
-            Self::File(path) => Vec::from_iter(path.metadata().map(stamp)),
-            Self::Folder(path) => WalkDir::new(path)
-                .sort_by_file_name()
-                .into_iter()
-                .filter_map(|entry| entry.ok()?.path().symlink_metadata().ok().map(stamp))
-                .collect(),
+            Self::File(path) | Self::Folder(path) => stamps(path),
         }
     }
 
@@ -275,6 +268,8 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
     use std::fs;
 
     use super::*;

@@ -93,7 +93,10 @@ impl Cutter {
         }
     }
 
+    /// Takes the folder as it was at one moment, or fails. Like a put, it reads twice and compares times.
     fn take(&mut self, folder: &Path) -> io::Result<(Hash, Vec<Place>)> {
+        let (stamps, mut first) = (corvid_tree::stamps(folder), blake3::Hasher::new());
+        corvid_tree::pack(folder, &mut first).map_err(io::Error::other)?;
         let (mut hasher, mut places) = (blake3::Hasher::new(), Vec::<Place>::new());
         let (archive, sink) = io::pipe()?;
         thread::scope(|scope| {
@@ -111,6 +114,10 @@ impl Cutter {
             }
             packing.join().expect("packing does not panic").map_err(io::Error::other)
         })?;
+        if first.finalize() != hasher.finalize() || stamps != corvid_tree::stamps(folder) {
+            let cause = "changed while it was read; try again once it is whole";
+            return Err(io::Error::other(format!("{} {cause}", folder.display())));
+        }
         Ok((hasher.finalize().into(), places))
     }
 }
@@ -149,5 +156,41 @@ impl Depot {
         let bundle = Hash::of(&recipe).to_string();
         new_parts.push(recipe);
         Ok(Cut { bundle, content, new_parts })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_that_is_being_written_is_never_taken_torn() {
+        let folder = tempfile::tempdir().unwrap();
+        let [early, filler, late] =
+            ["a", "b", "c"].map(|it| File::create(folder.path().join(it)).unwrap());
+        filler.set_len(PART_BYTES as u64 / 2).unwrap();
+        // At no moment is the later file ahead of the earlier.
+        let write = |count: u64| {
+            [&early, &late].map(|it| it.write_all_at(&count.to_be_bytes(), 0).unwrap())
+        };
+        let is_torn = || {
+            let mut cutter = Cutter::default();
+            cutter.take(folder.path()).ok()?;
+            let [early, late] = ["a", "c"].map(|name| {
+                let mut bytes = Vec::new();
+                assert!(corvid_tree::extract(&cutter.open[..], name.as_ref(), &mut bytes).unwrap());
+                bytes
+            });
+            Some(late > early)
+        };
+        write(0);
+        thread::scope(|scope| {
+            let taking = scope.spawn(|| (0..20).for_each(|_| assert_ne!(is_torn(), Some(true))));
+            (1..).take_while(|_| !taking.is_finished()).for_each(|count| _ = write(count));
+        });
+        assert_eq!(is_torn(), Some(false));
     }
 }
