@@ -1,7 +1,8 @@
 //! A node's fleet file, and what is kept beside it. The file itself can be overwritten at any time,
 //! also while the node is down.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -54,11 +55,20 @@ pub(crate) fn remember_intact(settings: &Settings, stamp: &str) {
     }
 }
 
+/// Whoever copied the file here may not have, and the node is about to act on it.
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
 /// The file as the authority or an operator wrote it. One that is cut short or has rotted is an
 /// error, though it may parse.
 pub(crate) fn read(settings: &Settings, credentials: &Credentials) -> Result<Charter, Error> {
     let source = Source::read(&settings.fleet)?;
     let charter = Charter::parse(&source)?;
+    if let Err(error) = sync(&settings.fleet) {
+        tracing::warn!(%error, "cannot sync the fleet file, so a power cut may undo a change to it");
+    }
     let cause = if charter.verifies(credentials) {
         return Ok(charter);
     } else if Charter::is_cut(source.text()) {

@@ -221,6 +221,24 @@ fn a_dated_unpin_that_had_ended_a_pin_keeps_its_rank_among_dated_pins() {
     }
 }
 
+/// A known issue. Release 0.5.0 converted an unpin to nothing.
+#[test]
+#[should_panic(expected = "the pin is back")]
+fn so_does_one_that_an_earlier_upgrade_has_dropped() {
+    let mut bench = Bench::new();
+    let orders = [(NameKey::of(&names(0..1)[0]), Pin { revision: 200, keep: false })];
+    let shard = frozen::Shard::PinPage(orders.into()).into();
+    let record = Record::OldShard(frozen::ShardKey::PinPage(ON, 0), shard);
+    bench.restart(0, [(record.key(), record)].into());
+    let mut disk = bench.hosts[0].disk.clone();
+    disk.retain(|_, it| {
+        !matches!(it, Record::Shard(corvid_core::ledger::ShardKey::PinPage(..), _))
+    });
+    bench.restart(0, disk);
+    upgrade_dated(&mut bench, 5, &[(100, true)]);
+    assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES], "the pin is back");
+}
+
 #[test]
 fn a_release_in_the_opening_of_a_contact_follows_the_pins_before_it() {
     let mut bench = Bench::new();

@@ -144,6 +144,44 @@ fn a_node_refuses_the_store_of_an_earlier_fleet_of_the_same_name() {
     fleet.land("real", "r1");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "it has joined")]
+fn it_refuses_such_a_store_that_never_had_a_signed_file_too() {
+    let [trial, real] = [1, 1].map(Basin::of);
+    trial.put("r1", "trial", "pattern");
+    let [from, to] = [&trial, &real].map(|basin| {
+        basin.fleet.node("r1").kill();
+        basin.fleet.node("r1").dir().join("data")
+    });
+    fs::remove_dir_all(&to).unwrap();
+    fs::rename(from, to).unwrap();
+    assert!(real.runtime.block_on(real.fleet.node("r1").start()).is_err(), "it has joined");
+}
+
+#[test]
+fn a_node_syncs_the_fleet_file_that_it_reads() {
+    let basin = Basin::of(1);
+    let node = basin.fleet.node("r1");
+    node.kill();
+    let source = "#include <sys/stat.h>
+        #include <unistd.h>
+        __attribute__((constructor)) static void give_up(void) { alarm(60); }
+        int fsync(int file) {
+            struct stat it;
+            if (fstat(file, &it) == 0 && it.st_ino == INODE) _exit(42);
+            return 0;
+        }";
+    basin.write("watch.c", source);
+    let inode = Settings::load(node.dir()).unwrap().fleet.metadata().unwrap().ino();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o", "watch.so", "watch.c", &format!("-DINODE={inode}u")]);
+    assert!(cc.current_dir(basin.path("")).status().unwrap().success());
+    let run =
+        basin.command("node").arg(node.dir()).env("LD_PRELOAD", basin.path("watch.so")).status();
+    assert_eq!(run.unwrap().code(), Some(42));
+}
+
 #[test]
 fn a_new_rover_brings_itself_and_a_new_kind_to_a_cut_off_team_and_from_there_to_all() {
     let fleet = Deployed::of(4, 5);
