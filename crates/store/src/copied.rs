@@ -1,13 +1,36 @@
-//! Reading a store that is a copy of another, before its packs count.
+//! Syncing and reading a store that is a copy of another, before its packs count.
 //!
 //! A backup of a running node takes the bytes and the records at different times. Its records can then
 //! claim a place that was set aside and not yet written, or that had been freed, and no length shows that.
 
+use std::fs::{self, File};
+use std::path::Path;
+
 use corvid_core::ids::PackId;
 
-use crate::error::{Error, Result};
+use crate::directory::{self, HEAP};
+use crate::error::{At, Error, Result};
 use crate::read::Source;
 use crate::store::Store;
+
+/// Whatever made the copy may have left it in the page cache, and commits sync only what they write.
+/// A file that cannot be opened is left to the search for damage.
+pub fn make_durable(dir: &Path) -> Result<()> {
+    for folder in [&dir.join(HEAP), dir] {
+        for entry in fs::read_dir(folder).at(folder)? {
+            let path = entry.at(folder)?.path();
+            if path.is_file() {
+                File::open(&path).map_or(Ok(()), |file| file.sync_all()).at(&path)?;
+            }
+        }
+        directory::sync(folder)?;
+    }
+    // The folders above may be new too, or else closed to this user.
+    for folder in std::path::absolute(dir).at(dir)?.ancestors().skip(1) {
+        _ = directory::sync(folder);
+    }
+    Ok(())
+}
 
 impl Store {
     /// Reads every whole pack, and gives those that do not verify. Stowed ones stay out of memory.

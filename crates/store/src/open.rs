@@ -26,7 +26,7 @@ use crate::survey::{self, Survey};
 use crate::table::{self, Changes, Contents, Table, undecodable};
 use crate::tally::{self, Tally};
 use crate::vault::Lookups;
-use crate::{log, mend, rebuild, salvage, unmapped};
+use crate::{copied, log, mend, rebuild, salvage, unmapped};
 
 pub struct Options {
     /// Who the store is for. A store that was made for another is refused.
@@ -74,6 +74,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let stats = heap::stats(&heap_dir)?;
     let is_copy = tally::is_copy(dir, &stats);
     let files = heap::lengths(stats);
+    if is_copy || owner.as_ref().is_some_and(|owner| owner.is_old) {
+        reserve.spend_on(|| copied::make_durable(dir))?;
+    }
 
     let mut survey = Survey::begin(dir, owner.as_ref(), !files.is_empty())?;
     // Opening the database wipes out those signs, so a repair that is cut short needs another.
@@ -176,8 +179,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let (state, lookups) = (Mutex::new(state), Lookups::new(&database));
     let (failed_sync, on_rot) = (Mutex::default(), options.on_rot);
     let book = indexer.reader();
-    let store =
-        Store(Arc::new(Shared { heap, state, lookups, book, failed_sync, on_rot, _lock: lock }));
+    let store = Store(Arc::new(Shared { heap, state, lookups, book, failed_sync, on_rot, lock }));
     if is_copy {
         flawed.extend(store.flawed_packs()?);
     }

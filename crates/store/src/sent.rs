@@ -53,9 +53,13 @@ fn run_in(slot: &[u8]) -> Option<Run> {
 
 /// The damage in the list at this path, and in the copy beside it.
 pub fn inspect_sent(path: &Path) -> Vec<Damage> {
+    let list = path;
     let flaw_of = |path: PathBuf| {
+        // The copy is not synced, so a power cut can leave its last slots empty.
+        let is_unwritten = |slot: &[u8]| path != list && slot.iter().all(|&byte| byte == 0);
         let is_sound = match std::fs::read(&path) {
-            Ok(bytes) => bytes.chunks(SLOT_BYTES).all(|slot| run_in(slot).is_some()),
+            Ok(bytes) => (bytes.chunks(SLOT_BYTES).rev().skip_while(|slot| is_unwritten(slot)))
+                .all(|slot| run_in(slot).is_some()),
             Err(error) => !is_unreadable(&error),
         };
         (!is_sound).then_some(Damage::Sent(path))

@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     /// Why bytes failed to sync outside a commit. The next commit then fails too.
     pub failed_sync: Mutex<Option<Error>>,
     pub on_rot: Box<dyn Fn(PackId) + Send + Sync>,
-    pub _lock: File,
+    pub lock: File,
 }
 
 #[derive(Default)]
@@ -398,7 +398,7 @@ impl Store {
     }
 
     pub(crate) fn require_same_directory(&self) -> Result<()> {
-        directory::require_same(&self.0.heap.dir.with_file_name(""), &self.0._lock)
+        directory::require_same(&self.0.heap.dir.with_file_name(""), &self.0.lock)
     }
 
     /// The state, with this pack in it if it is stored.

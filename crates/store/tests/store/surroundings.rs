@@ -80,3 +80,13 @@ fn an_index_that_does_not_fit_leaves_the_room_to_the_records() {
     disk.committer.catch_up().unwrap();
     assert_eq!(free(), MB);
 }
+
+#[test]
+fn a_slot_that_a_power_cut_left_unwritten_in_the_lists_copy_is_no_damage() {
+    let flaws = |name: &str, byte: u8| {
+        let keys = tempdir().unwrap();
+        std::fs::write(keys.path().join(name), [byte; 32]).unwrap();
+        corvid_store::inspect_sent(&keys.path().join("sent")).len()
+    };
+    assert_eq!([flaws("sent.copy", 0), flaws("sent.copy", 7), flaws("sent", 0)], [0, 1, 1]);
+}
