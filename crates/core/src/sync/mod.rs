@@ -21,6 +21,7 @@ mod letters;
 mod listing;
 mod narrowing;
 mod node_set;
+mod ordering;
 mod packed;
 mod parcel;
 mod parts;

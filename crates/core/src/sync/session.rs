@@ -12,7 +12,7 @@ use super::parts::{self, Pulls};
 use super::scope::Scope;
 use super::sweeps::SweepSet;
 use super::withheld::Withheld;
-use super::{Parcel, SyncMessage};
+use super::{Parcel, SyncMessage, ordering};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -335,13 +335,14 @@ pub fn send_facts(
     limits: &SizeLimits,
     send: &mut impl FnMut(SyncMessage),
 ) {
+    let cancels = ordering::cancels_among(&shards);
     let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);
     for keys in stock.chunks(limits.message_keys) {
         send(SyncMessage::Stock(keys.into()));
     }
     // A contact that is cut between parcels must not leave tokens without their definition, nor
     // findings without their tasks.
-    shards.sort_by_key(|(key, _)| key.rank());
+    ordering::arrange(&mut shards, cancels);
     let mut parcels: Vec<_> = Parcel::cut_at(shards, limits.parcel_bytes).collect();
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     for parcel in parcels {

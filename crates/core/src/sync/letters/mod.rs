@@ -22,7 +22,7 @@ pub use self::resume_point::ResumePoint;
 pub use self::writing::Deltas;
 use super::known::{Had, Known};
 use super::scope::Scope;
-use super::{Parcel, Sync, SyncMessage};
+use super::{Parcel, Sync, SyncMessage, ordering};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::Ledger;
 use crate::packed::Bytes;
@@ -85,7 +85,8 @@ impl Sync {
             keys.retain(|key| unchanged.binary_search(key).is_err());
         }
         let mut shards = Known::new(had.clone()).news(ledger, &keys);
-        shards.sort_by_key(|(key, _)| key.rank());
+        let cancels = ordering::cancels_among(&shards);
+        ordering::arrange(&mut shards, cancels);
         let parcels = Parcel::cut_at(shards, self.limits.parcel_bytes);
         let facts = parcels.map(|parcel| SyncMessage::Facts { parcel, level: None }).collect();
         (facts, Mark(Had { version: ledger.version(), scope: scope.clone().map(Arc::from) }))

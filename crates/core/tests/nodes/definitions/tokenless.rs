@@ -135,7 +135,6 @@ fn in_a_large_fleet_a_node_that_only_follows_a_distant_plan_presumes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled tasks run")]
 fn tasks_that_were_cancelled_before_the_plan_left_its_minter_never_run() {
     let mut bench = Bench::new();
     let plan = submit_with_small_parcels(&mut bench, &survey(3 * HOUR));
