@@ -13,4 +13,5 @@ Nothing holds the old mask any more, and both of its copies are deleted. `wait -
 
 **Cost.** A follower whose input is really gone is stuck until that input's own plan is revised.
 
-**Test.** [The script](../../tests/bugs/revision-drops-held-input/README), which failed before and passes now. There is no Rust test of it, and no tester has tried the fix.
+**Test.** [The script](../../tests/bugs/revision-drops-held-input/README), which failed before and passes now.
+`a_revision_keeps_a_released_result_that_a_waiting_task_holds` in crates/core/tests/nodes/revisions/followers.rs has the same case, which [a later rule](revision-drops-own-held-input.md) now covers.

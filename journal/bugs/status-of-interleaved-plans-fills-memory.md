@@ -12,4 +12,6 @@ The script uses a tenth of that size. In the control the second plan does not re
 
 **Cost.** A true cycle among larger plans waits for good, as in 0.5.0. A search by blocks would mend that.
 
-**Test.** [The script](../../tests/bugs/status-of-interleaved-plans-fills-memory/README), which failed before and passes now. There is no Rust test of it, and no tester has tried the fix.
+**Test.** [The script](../../tests/bugs/status-of-interleaved-plans-fills-memory/README), which failed before and passes now.
+`a_question_about_large_plans_that_read_each_other_takes_little_memory` in crates/core/tests/nodes/dead_ends/obstacles.rs takes 199 MB and fails without the fix.
+`a_cycle_among_large_plans_is_found` is expected to fail.

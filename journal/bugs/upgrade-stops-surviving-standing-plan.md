@@ -12,4 +12,6 @@ In the control it has the lesser.
 
 **Cost.** Such twins stay two standing plans, as they were. By reading, the fix misses a cancelled twin whose kinds had no version at all, since its id is the file's.
 
-**Test.** [The script](../../tests/bugs/upgrade-stops-surviving-standing-plan/README), which failed before and passes now. There is no Rust test of it, and no tester has tried the fix.
+**Test.** [The script](../../tests/bugs/upgrade-stops-surviving-standing-plan/README), which failed before and passes now.
+`an_upgrade_keeps_a_standing_plan_going_whose_twin_was_cancelled` in crates/core/tests/nodes/standing/rollouts.rs fails without the fix.
+The test after it is expected to fail: the plan still stops if its home hears of the cancel only after its upgrade. [The rule has since been narrowed](old-order-splits-standing-plan.md).

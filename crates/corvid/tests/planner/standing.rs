@@ -157,8 +157,7 @@ fn an_order_for_repeats_does_not_count_the_tasks_that_it_changes_in_none() {
     basin.run("r1", "cancel survey-900..901").exits(0).says("1 task of");
 }
 
-#[test]
-fn a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added() {
+fn with_a_task_that_a_revision_added() -> Basin {
     let basin = Basin::of(3);
     let file = |name| plan("every = '100h', first = 1, last = 3", name, "1h");
     basin.write("survey.toml", file("copy/{sol}"));
@@ -167,6 +166,19 @@ fn a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added() {
     let extra = &extra[extra.find("\n[[tasks]]").unwrap()..];
     basin.write("survey.toml", file("copy/{sol}") + extra);
     basin.run("r1", "submit survey.toml --revises survey-1").exits(0);
+    basin
+}
+
+#[test]
+#[should_panic(expected = "the order is refused")]
+fn an_order_for_a_standing_plan_can_name_a_task_that_a_revision_added() {
+    let basin = with_a_task_that_a_revision_added();
+    assert_eq!(basin.run("r1", "cancel survey extra/1").code, 0, "the order is refused");
+}
+
+#[test]
+fn a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added() {
+    let basin = with_a_task_that_a_revision_added();
     let dry = basin.run("r1", "cancel survey extra/1 --dry-run");
     basin.run("r1", "cancel survey-1 extra/1 --dry-run").exits(0).says("1 task");
     basin.run("r1", "cancel survey copy/1 --dry-run").exits(0).says("1 task");
