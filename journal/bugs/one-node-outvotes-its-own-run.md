@@ -1,13 +1,14 @@
-# After a mismatch, two equal runs on one node can be accepted
+# After a mismatch, two equal runs on one node could be accepted
 
-**Open.** Found by a reviewer that is a model, on reading. Release 0.4.0 required two nodes after any mismatch. Since 0.5.0, a node that made all of a task's results may outvote an unsure run of its own.
+**Found by** a reviewer that is a model, on reading. Release 0.4.0 required two nodes after any mismatch. In 0.5.0, a node that made all of a task's results could outvote an unsure run of its own.
+So a whole run lost if two others on its node were cut at the same byte, though other nodes could have run the task.
 
-**The attempt.** [Requiring two nodes again](one-node-outvotes-its-own-run.patch) was built. A task that only one node can run then fails for good after a single disturbed run.
-Two tests of crates/core/tests/nodes/unsure.rs failed. Four scripts that pass without the patch got no result with it: `late-check-misses-killed-step`, `old-kernel-misses-killed-step`, `kill-during-suspension-unseen` and `restored-checkpoint-confirms-itself`.
-It was undone.
+**First attempt.** Requiring two nodes of every task. One that only one node can run then failed for good after a single disturbed run, so that was undone.
 
-**What no rule can do.** With one host there is no second node, so such a task either rests on that node or fails.
+**Fix.** A flagged task needs two nodes, unless a run has the mark `SOLE_HOST`. Any node sets that when its fleet file has no other host for the task that is not retired.
 
-**What it leaves.** A whole run is outvoted if two others on its node are cut at the same byte. The task is flagged. Requiring two nodes only of tasks that have a second host would narrow that, and was not built.
+**What no rule can do.** With one host, the runs A, B, B look the same whichever bytes are whole. Such a task either rests on that node or fails. It is flagged.
 
-**Test.** `a_whole_run_wins_though_its_node_then_cuts_two_at_the_same_byte` in crates/core/tests/nodes/unsure.rs is expected to fail. Its task has five other hosts.
+**Tests.** `a_whole_run_wins_though_its_node_then_cuts_two_at_the_same_byte`, in crates/core/tests/nodes/unsure.rs, failed before. The test after it covers a retirement.
+
+**Cost.** A node whose two runs differ waits until another host has run the task, or all others are retired. The mark takes the last free bit of a result's marks.

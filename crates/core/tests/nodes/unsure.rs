@@ -235,7 +235,6 @@ fn a_run_that_went_with_the_disk_is_made_again_beside_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "one node outvotes its whole run")]
 fn a_whole_run_wins_though_its_node_then_cuts_two_at_the_same_byte() {
     let (mut bench, task) = waiting(None);
     (0..5).for_each(|node| bench.cut(node, 5));
@@ -262,9 +261,21 @@ fn another_node_has_a_turn_at_a_task_of_which_one_has_cut_every_output() {
         bench.cut(node, 5);
     }
     bench.put(5, "raw/go", "go");
-    assert_eq!([(); 5].map(|()| run(&mut bench, true)), [5; 5]);
+    assert_eq!([(); 2].map(|()| run(&mut bench, true)), [5; 2]);
     assert!(!bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
     bench.link_all();
     bench.slow_jobs = false;
     assert!(is_accepted_whole(&mut bench, task), "one node's fault has failed the task");
+}
+
+#[test]
+fn a_node_settles_its_own_runs_once_the_only_other_host_is_retired() {
+    let (mut bench, task) = waiting(Some(vec![NodeId(4), NodeId(5)]));
+    (0..NODES).for_each(|node| bench.cut(node, 4));
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    assert!(!bench.run_until(|it| it.finals.contains(&task)));
+    bench.command(0, corvid_core::io::Command::Retire(NodeId(4))).unwrap();
+    assert!(is_accepted_whole(&mut bench, task));
 }

@@ -2,7 +2,8 @@
 //!
 //! One run is enough, unless the task has `verify`, its runs differ, or the run is
 //! [unsure](RunId::is_unsure). The first two take equal runs on two nodes. An unsure run is better
-//! confirmed by another node too, but its own may be the only one that can run the task.
+//! confirmed by another node too, but its own may be the only one in reach. Only a task's
+//! [sole host](Marks::SOLE_HOST) may also settle a difference by itself.
 
 use smallvec::SmallVec;
 
@@ -27,7 +28,9 @@ impl TaskCell {
     /// Whether enough runs gave this result for it to be accepted.
     pub fn is_trusted(&self, run: RunId, verify: bool) -> bool {
         let is_repeated = || self.equals_of(run).len() > 1;
-        if self.lacks_input(run) {
+        if !self.closed && self.is_decided_for(run) {
+            true
+        } else if self.lacks_input(run) {
             false
         } else if verify {
             self.confirmed(run)
@@ -52,11 +55,24 @@ impl TaskCell {
         self.results().next().is_some() && !self.results().any(|it| self.is_trusted(it.id, verify))
     }
 
-    /// The node that made all the results, if any of them is unsure.
+    /// An unsure run, if its node made all the results.
+    fn lone_unsure_run(&self) -> Option<RunId> {
+        let unsure = self.results().find(|run| run.id.is_unsure())?.id;
+        self.results().all(|run| run.id.start.node == unsure.start.node).then_some(unsure)
+    }
+
+    fn needs_another_host(&self) -> bool {
+        self.flagged() && !self.results().any(|run| run.marks.has(Marks::SOLE_HOST))
+    }
+
+    /// The node of such a run, if it may confirm its own results.
     fn lone_unsure_maker(&self) -> Option<NodeId> {
-        let node = self.results().next()?.id.start.node;
-        let is_lone = self.results().all(|run| run.id.start.node == node);
-        (is_lone && self.results().any(|run| run.id.is_unsure())).then_some(node)
+        Some(self.lone_unsure_run().filter(|_| !self.needs_another_host())?.start.node)
+    }
+
+    /// The run to mark as [`Marks::SOLE_HOST`], should that be true of its node.
+    pub fn run_without_arbiter(&self) -> Option<RunId> {
+        (!self.closed && self.needs_another_host()).then(|| self.lone_unsure_run()).flatten()
     }
 
     /// Whether this result spares the task another run.

@@ -22,6 +22,8 @@ impl Marks {
     pub const DELETED: Self = Self(1 << 4);
     /// It was gathered without an input that exists.
     pub const SHORT: Self = Self(1 << 5);
+    /// Its task is flagged, and no other node may run that.
+    pub const SOLE_HOST: Self = Self(1 << 13);
 
     const FAILED: Self = Self(1 << 6);
     const ON_FINAL_INPUTS: Self = Self(1 << 7);
@@ -136,6 +138,7 @@ impl MarksByte {
         (4, Marks::GROUNDED),
         (8, Marks::REFUSED),
         (16, Marks::PASSED_OVER),
+        (32, Marks::SOLE_HOST),
         (64, Marks::DELETED),
         (128, Marks::SHORT),
     ];
@@ -184,7 +187,7 @@ mod tests {
         assert_eq!(read(64 | 8 | 4 | 1), too_large.into());
         assert_eq!(read(4 | 1), Failure::of(Cause::Program).into());
         assert_eq!(read(16), Marks::PASSED_OVER);
-        let unused = |byte| if byte & 1 == 0 { 32 } else { 2 | 128 };
+        let unused = |byte| if byte & 1 == 0 { 0 } else { 2 | 128 };
         for byte in (0..=u8::MAX).filter(|&byte| byte & unused(byte) == 0) {
             assert_eq!(MarksByte::from(read(byte)).0, byte);
         }

@@ -7,7 +7,7 @@ use super::backing::Backing;
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
 use crate::ledger::findings::Findings;
-use crate::ledger::task::{Motion, TaskCell, is_result};
+use crate::ledger::task::{Marks, Motion, TaskCell, is_result};
 use crate::ledger::timing::Timing;
 use crate::ledger::voting::Voter;
 use crate::ledger::{BatchId, guards};
@@ -41,6 +41,23 @@ impl AcceptanceMut<'_> {
                 let is_late = due(&known.header, block, Some(cell)) < now;
                 let timing = if is_late { Timing::Late } else { Timing::OnTime };
                 facts.push((tasks, TaskCell::acceptance(decision.run).timed(timing)));
+            }
+        }
+        for (tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
+        }
+    }
+
+    /// Lets a node settle a difference between its own runs, if no other node may run the task.
+    fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let mut facts = Vec::new();
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+            let Some(run) = cell.run_without_arbiter() else { continue };
+            let Some(known) = self.plans.get(&plan) else { return };
+            for (tasks, block) in known.plan.by_block(tasks) {
+                if self.cx.hosts(block.demand(&self.cx.fleet)).eq([run.start.node]) {
+                    facts.push((tasks, TaskCell::run(run, 0, Marks::SOLE_HOST)));
+                }
             }
         }
         for (tasks, fact) in facts {
@@ -104,6 +121,7 @@ impl AcceptanceMut<'_> {
 
     /// Unless it is `thorough`, only a task that has gone ill is taken to have a dead end.
     fn vote_and_count(&mut self, plan: PlanId, tasks: Range<u32>, thorough: bool) {
+        self.mark_sole_hosts(plan, tasks.clone());
         let (Some(known), Some(terms)) = (self.plans.get(&plan), self.cx.ledger.terms_of(plan))
         else {
             return self.give_up_alone(plan, tasks);
@@ -120,7 +138,7 @@ impl AcceptanceMut<'_> {
         let nothing = Findings::default();
         let findings = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
         let backing = self.backing(plan, terms.highest());
-        let (now, mut facts) = (self.cx.mission_time(), Vec::new());
+        let mut facts = Vec::new();
         let (chances, mut notices) = (LazyCell::new(|| self.chances()), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let is_untouched = cell.runs.is_empty() && cell.votes.is_empty();

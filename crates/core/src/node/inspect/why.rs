@@ -284,6 +284,11 @@ impl Inspector<'_> {
 
 impl Inspector<'_> {
     fn wait_to_accept(&self, task: TaskId, cell: &TaskCell, verify: bool) -> Wait {
+        if cell.is_decided() {
+            let mut others = self.node.cx.ledger.voters(task.plan);
+            others.retain(|&node| node != self.node.cx.me);
+            return Wait::Votes(1, others);
+        }
         if !cell.results().any(|run| cell.is_trusted(run.id, verify)) {
             match cell.results().next() {
                 _ if verify || cell.flagged() => return Wait::SecondRun,
