@@ -145,6 +145,7 @@ These are measurements and checks, with their methods.
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
 - [Flying the year](runs/flying-the-year.md)
+- [Leads that were ruled out](runs/leads-ruled-out.md)
 - [Old against new](runs/old-against-new.md)
 - [Past runs at scale](runs/past-runs-at-scale.md)
 - [Past runs for speed](runs/past-runs-for-speed.md)
@@ -175,6 +176,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`fsck` passed a damaged list of sent packs](bugs/fsck-passes-damaged-sent-list.md)
 - [`fsck` refused a store on a read-only file system](bugs/fsck-refuses-read-only-store.md)
 - [`fsck` took a lost database for a wrong path](bugs/fsck-calls-lost-database-bad-input.md)
+- [`fsck` took a plain power cut for damage](bugs/fsck-calls-power-cut-damage.md)
 - [`get --best` hid a withdrawal](bugs/best-hides-withdrawal.md)
 - [`get --best` refused a sound edition](bugs/best-refuses-sound-edition.md)
 - [`get --follow` gave up on a result that was arriving](bugs/follow-gives-up-on-arriving-result.md)
@@ -192,6 +194,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --plan` wrote another plan's result](bugs/get-plan-writes-twins-result.md)
 - [`get` waited for a result that the feed had announced](bugs/get-refuses-result-after-its-event.md)
 - [`init` checked no change that was made in the signed file itself](bugs/init-in-place-skips-role-check.md)
+- [`init` could sign a torn bundle](bugs/init-signs-torn-bundle.md)
 - [`init` undid an interrupted rekey or retirement](bugs/cut-rekey-keeps-old-key.md)
 - [`ls --unsaved` left out accepted results](bugs/unsaved-omits-accepted-results.md)
 - [`nodes` left records out of a disk's use (K22)](bugs/k22-disk-use-leaves-out-records.md)
@@ -242,6 +245,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A delivered result could not be read once a duplicate was accepted](bugs/delivered-result-unreadable-after-duplicate.md)
 - [A delivered result could not be read](bugs/delivered-event-not-readable.md)
 - [A delivered result on a flagged input is never announced](bugs/unconfirmed-result-unreadable-on-its-node.md)
+- [A disk that was mounted after the start lost what the node then confirmed](bugs/late-mount-loses-confirmed-puts.md)
 - [A displaced input was not fetched again before a cut](bugs/displaced-input-not-fetched-before-cut.md)
 - [A disputed task read `failed`, and ran again](bugs/disagreement-reads-failed-and-runs-again.md)
 - [A dot in `{output}` dropped files](bugs/dot-in-output-path-drops-files.md)
@@ -254,6 +258,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A few seconds of read errors at a start erased a sound store](bugs/read-errors-at-start-erase-store.md)
 - [A file that could not be opened counted as a copy](bugs/denied-file-counts-as-copy.md)
 - [A finished plan's outlook put late tasks in the wrong priority (W5)](bugs/w5-late-count-spread-evenly.md)
+- [A fleet file that was copied by hand was never synced](bugs/copied-fleet-file-never-synced.md)
 - [A fleet file that was copied to one node reached all](bugs/copy-to-one-node-reaches-all.md)
 - [A folder in a closed `/tmp` cut both runs](bugs/closed-tmp-subfolder-cuts-both-runs.md)
 - [A full `/tmp` cut both runs](bugs/full-tmp-cuts-both-runs.md)
@@ -278,6 +283,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A lander that became a relay kept what it had stowed](bugs/new-relay-keeps-stowed-data.md)
 - [A lander that was met once is no way up](bugs/lapsed-links-are-no-way-up.md)
 - [A large checkpoint was unpacked into memory](bugs/resume-unpacks-checkpoint-into-memory.md)
+- [A large fleet's counts of losses passed for whole](bugs/large-fleet-counts-only-near-losses.md)
 - [A large put crawled on a file system full of small released packs](bugs/large-put-crawls-on-full-file-system.md)
 - [A last copy waited 29 hours for a lander (K13)](bugs/k13-a-last-copy-waited-for-a-lander.md)
 - [A late check missed a killed step](bugs/late-check-misses-killed-step.md)
@@ -290,6 +296,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A library with two resolutions lost its coarse bands](bugs/classify-drops-coarse-bands.md)
 - [A limit that the node inherited cut a run](bugs/inherited-limit-cuts-sure-run.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
+- [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
 - [A lost plan stopped every release](bugs/lost-plan-blocks-all-releases.md)
 - [A lost run counted as too large, on the word of an estimate](bugs/lost-run-counts-as-too-large.md)
@@ -308,13 +315,15 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)
+- [A pack that came by letter freed no inodes](bugs/letter-frees-no-inodes.md)
 - [A pack that needs two passes never arrives if its sender restarts between them](bugs/letters-restart-resends-from-zero.md)
 - [A pack that was closed on a full disk never got its backup](bugs/full-disk-drops-backup-for-good.md)
+- [A pack that was posted on a dead route waited behind all others on a live one](bugs/dead-route-demotes-urgent-pack.md)
 - [A passing read error deleted the only copy](bugs/read-error-deletes-only-copy.md)
 - [A path joined to `{output}` emptied the result](bugs/joined-output-path-empties-result.md)
 - [A pause used up a suspendable task's time limit](bugs/pause-uses-up-time-limit.md)
 - [A peer said that a halted run was running](bugs/halted-run-reads-as-running.md)
-- [A pin that survives only in a letter stops no sweep](bugs/hold-only-in-a-letter.md)
+- [A pin that survives only in a letter stopped no sweep](bugs/hold-only-in-a-letter.md)
 - [A pin was not met, and a result not delivered, over two hops by letter](bugs/pin-unmet-over-two-hops.md)
 - [A pinned last copy was evicted](bugs/pinned-last-copy-evicted.md)
 - [A plan came without its tokens](bugs/plan-without-tokens.md)
@@ -322,6 +331,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A plan's `args` were dropped in silence if its kind took none](bugs/args-dropped-for-kind-without-them.md)
 - [A planet's coordinates spoilt the hazard map](bugs/map-coordinates-spoil-hazard-map.md)
 - [A power cut during `get` left empty files at their names](bugs/power-cut-empties-fetched-files.md)
+- [A power cut soon after a restore lost what the node had confirmed](bugs/power-cut-after-restore-loses-all.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
 - [A program that lists a bundle's folder gets another order on each node](bugs/bundle-lists-differ-between-nodes.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
@@ -337,6 +347,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A refused fleet file revoked its keys only after a restart](bugs/refused-file-revokes-nothing.md)
 - [A refused fleet file was used after a restart](bugs/refused-fleet-file-runs-after-restart.md)
 - [A relay stowed what it was to carry to the landers](bugs/relay-stows-and-stays-full.md)
+- [A relay waited for a retired lander to take its packs](bugs/retired-lander-keeps-relay-awake.md)
 - [A release deleted the inputs of a standing plan's later repeats](bugs/release-ignores-later-repeats.md)
 - [A release deletes the inputs of a plan that the keepers have not heard of (K14)](bugs/k14-unheard-plan.md)
 - [A release froze the landers beside standing plans](bugs/standing-plans-freeze-release.md)
@@ -357,12 +368,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restored folder made a second plan of one file](bugs/restored-folder-two-plans.md)
 - [A restored store with one file that could not be opened did not start](bugs/restored-store-with-denied-file-stops.md)
 - [A resumed download kept damaged bytes](bugs/resumed-download-keeps-rot.md)
+- [A retry that crossed a revision of 0.5.0 ran replaced tasks](bugs/upgrade-retry-runs-replaced-task.md)
 - [A retry that crossed a revision ran the replaced tasks, and no cancel stopped them](bugs/dropped-task-cannot-be-cancelled.md)
 - [A retry waited for a node that would never run it](bugs/retry-waits-for-node-that-never-runs-it.md)
 - [A retry was confirmed for repeats that are never made](bugs/retry-of-past-repeats.md)
 - [A retry was lost to the failure of an earlier one](bugs/second-retry-is-lost.md)
 - [A revised plan read "all accepted" while it was overdue](bugs/revised-plan-reads-all-accepted.md)
 - [A revised reader of a gather got no editions](bugs/revised-reader-gets-no-edition.md)
+- [A revision had a held result of its own plan deleted](bugs/revision-drops-own-held-input.md)
 - [A revision has a held result deleted](bugs/revision-drops-held-input.md)
 - [A revision ignored a new start](bugs/revision-ignores-new-start.md)
 - [A revision kept a withdrawn result that a cancel had come too late for](bugs/revision-keeps-withdrawn-cancelled.md)
@@ -402,8 +415,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A small node stands idle between tasks](bugs/small-node-idles-between-tasks.md)
 - [A sound task read `failed`, and then finished](bugs/lost-task-reads-failed-and-then-finishes.md)
 - [A spare route that carries nothing blocks a fetch](bugs/dead-letter-route-blocks-fetch.md)
+- [A sparse copy left the reserve holding no room](bugs/sparse-restore-hollows-reserve.md)
 - [A sparse file in a pax archive was read without its holes](bugs/sparse-pax-file-loses-its-holes.md)
-- [A stand-in's partial page counts as whole](bugs/partial-page-counts-as-whole.md)
+- [A stand-in's partial page counted as whole](bugs/partial-page-counts-as-whole.md)
 - [A standing plan's file that was submitted on both sides of a rollout stayed two standing plans](bugs/standing-file-stays-two-plans.md)
 - [A standstill within a check went unseen](bugs/standstill-within-a-check.md)
 - [A start took a refused file if the last one had been edited](bugs/refused-file-runs-after-unsigned.md)
@@ -441,8 +455,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
 - [About 1,000 idle connections made a node restart](bugs/open-connections-restart-node.md)
 - [accepted-on-deleted-run-has-one-copy](bugs/accepted-on-deleted-run-has-one-copy.md)
-- [accepted-then-disputed](bugs/accepted-then-disputed.md)
-- [After a mismatch, two equal runs on one node can be accepted](bugs/one-node-outvotes-its-own-run.md)
+- [After a mismatch, two equal runs on one node could be accepted](bugs/one-node-outvotes-its-own-run.md)
 - [After a restart, a node of a large fleet heard no more of packs that it had filed](bugs/restart-forgets-makers-of-filed-packs.md)
 - [After an upgrade, a seal listed a frame that nobody had](bugs/upgrade-seals-rotten-frame.md)
 - [Alarms of the history check (K27)](bugs/k27-alarms-of-the-history-check.md)
@@ -465,6 +478,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An order for the losing id of a file is not passed on](bugs/order-stays-with-losing-plan.md)
 - [An order from the console changed tasks that it had not counted (W1)](bugs/w1-order-for-uncounted-tasks.md)
 - [An order missed an output that a revision had added](bugs/order-misses-added-output.md)
+- [An order of 0.5.0 kept later cancels from a standing plan's other id](bugs/old-order-splits-standing-plan.md)
 - [An order went to the filter before the one that was shown (W3)](bugs/w3-order-for-old-filter.md)
 - [An orphaned `sleep` beside a helper failed the task](bugs/orphan-sleep-beside-helper-fails.md)
 - [An outdated forecast file stopped a fleet change, and then the node](bugs/old-forecast-blocks-fleet-change.md)
@@ -503,6 +517,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [cut-off-node-runs-old-program-after-two-changes](bugs/cut-off-node-runs-old-program-after-two-changes.md)
 - [cut-off-team-waits-to-claim](bugs/cut-off-team-waits-to-claim.md)
 - [cut-transfer-never-resumes](bugs/cut-transfer-never-resumes.md)
+- [Data never left rovers whose wall clocks each restart set back](bugs/set-back-clock-stops-draining.md)
 - [data-never-crosses-a-lander](bugs/data-never-crosses-a-lander.md)
 - [Datagrams go to only one of a name's addresses](bugs/datagrams-use-only-lowest-address.md)
 - [deep-scratch-never-removed](bugs/deep-scratch-never-removed.md)
@@ -549,9 +564,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [half-copy-at-first-start-runs](bugs/half-copy-at-first-start-runs.md)
 - [held-release-fills-landers-reserve](bugs/held-release-fills-landers-reserve.md)
 - [Idle connections with no credential stopped a node](bugs/k23-idle-connections.md)
+- [In a fleet of over 128 nodes, a release missed distant data](bugs/large-fleet-release-misses-far-data.md)
 - [In a large fleet, a request stopped at the rover between two basins](bugs/large-fleet-pin-stops-at-rover.md)
 - [In a large fleet, a wiped keeper never heard what it had kept](bugs/large-fleet-wipe-never-repaired.md)
-- [In such a fleet, a release misses distant data](bugs/large-fleet-release-misses-far-data.md)
 - [inputs-only-on-slotless-nodes](bugs/inputs-only-on-slotless-nodes.md)
 - [Joining a fork undid the cancel of another plan's task](bugs/joined-fork-undoes-readers-cancel.md)
 - [K10: one file became two plans](bugs/k10-one-file-two-plans.md)
@@ -626,8 +641,11 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One bad inode stopped a node for good](bugs/bad-inode-stops-node.md)
 - [One bit in the schema erased every dataset](bugs/schema-bit-erases-all-data.md)
 - [One failed read at a start cut the log, and lost a confirmed cancel](bugs/one-read-error-cuts-log.md)
+- [One failed write dropped all vouches](bugs/failed-write-drops-vouches.md)
 - [One file on two sides of a new version was accepted twice](bugs/one-file-two-versions-two-plans.md)
+- [One lost disk turned an accepted task into a disputed one](bugs/accepted-then-disputed.md)
 - [One name that the disk refused stopped `get --plan`](bugs/long-name-stops-get-plan.md)
+- [One node's cut outputs failed a task that others could run](bugs/one-node-uses-up-all-runs.md)
 - [One repeat was made twice, and both were accepted](bugs/repeat-made-twice.md)
 - [One side of a clash was deleted under a pin](bugs/pinned-side-of-clash-deleted.md)
 - [One small put beside a cut transfer deleted all released data](bugs/cut-transfer-makes-put-delete-all.md)
@@ -763,6 +781,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The form for plans kept an old verdict, and wiped new text (W10)](bugs/w10-submit-form.md)
 - [The history check reported a pinned copy that records had driven out](bugs/pinned-alarms-on-a-full-disk.md)
 - [The history check saw tasks go from saved back to waiting](bugs/flaky-history-of-dice.md)
+- [The index of names took the reserve, and the node never started again](bugs/upgrade-index-eats-reserve.md)
 - [The last copy was deleted while its plan arrived](bugs/last-copy-deleted-while-plan-arrives.md)
 - [The lease of a retired node's old task began again](bugs/ended-lease-begins-again.md)
 - [The limits of the manual](bugs/limits-of-the-manual.md)
@@ -828,6 +847,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Why landers bogged down](bugs/bogging-down.md)
 - [wide-unpin-cuts-node-off](bugs/wide-unpin-cuts-node-off.md)
 - [wiped-homes-plan-blocks-all-releases](bugs/wiped-homes-plan-blocks-all-releases.md)
+- [With no lander left, full relays kept repairs from crossing](bugs/last-relays-fill-and-block-repairs.md)
 - [withdrawal-reaches-result-with-other-bytes](bugs/withdrawal-reaches-result-with-other-bytes.md)
 - [withdrawn-skipped-task-refuses-gather](bugs/withdrawn-skipped-task-refuses-gather.md)
 - [withdrawn-twin-served](bugs/withdrawn-twin-served.md)
