@@ -325,7 +325,7 @@ fn a_redo_renames_what_it_repeats_and_keeps_all_braces() {
     let id = corvid_core::ids::PlanId([0; 8]);
     let versions = corvid_core::plan::Versions::new(vec![(id, &old)]);
     let new =
-        versions.redo((id, [task].into_iter()), "b", &[], (Vec::new(), None), &fleet()).unwrap();
+        versions.redo((id, [task].into_iter()), "b", &[], Default::default(), &fleet()).unwrap();
     assert_eq!((new.task_count(), new.name(0), new.name(1)), (2, "b/m{1}".into(), "b/map".into()));
     assert_eq!(new.args(0), old.args(task));
     assert_eq!(new.inputs(1), ["m{0}", "b/m{1}"]);

@@ -116,7 +116,7 @@ impl Node {
             witnesses,
             tasks,
             submitted: plan.def().begins(now),
-            homes: smallvec![home],
+            homes: self.first_homes(&plan, home).into_iter().collect(),
             leases: smallvec![],
         };
         for (old, tasks) in plan.def().revision().into_iter().flat_map(|it| it.replaced()) {
@@ -130,6 +130,25 @@ impl Node {
         self.cx.push_soon();
         self.settle();
         Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
+    }
+
+    /// A revision also has the homes of the plan that it corrects, unless it changes `home`, and those
+    /// of the other plans whose gathers it takes along. The results that it keeps are there, and editions
+    /// are made of those.
+    fn first_homes(&self, plan: &Plan, home: NodeId) -> BTreeSet<NodeId> {
+        let mut homes = BTreeSet::from([home]);
+        let Some(revision) = plan.def().revision() else { return homes };
+        for (id, tasks) in revision.replaced().chain([(revision.of, 0..0)]) {
+            let Some(old) = self.plans.get(&id) else { continue };
+            let is_inherited = match self.plans.first_of(id) == revision.of {
+                true => old.plan.def().home() == plan.def().home(),
+                false => old.plan.by_block(tasks).any(|(_, block)| block.gather),
+            };
+            homes.extend(
+                old.header.homes.iter().filter(|&&it| is_inherited && !self.cx.is_retired(it)),
+            );
+        }
+        homes
     }
 
     /// The warnings that submitting the plan would give, or `None` if this node knows it already.

@@ -5,6 +5,7 @@
 //! old tasks without harm.
 
 mod drafting;
+mod reading;
 mod redo;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,6 +107,8 @@ pub enum Health {
     /// It has failed, or is flagged or withdrawn.
     Broken,
     Cancelled,
+    /// It is skipped or has a result that is not accepted, and a cancel keeps it from running again.
+    Halted,
 }
 
 /// A plan that bears on a revision.
@@ -265,17 +268,6 @@ impl<'p> Versions<'p> {
         versions
     }
 
-    /// The tasks that stand, and read the dataset.
-    fn readers(&self, dataset: &str) -> Vec<(TaskId, &'p Plan)> {
-        let mut readers = Vec::new();
-        for &(id, plan) in &self.plans {
-            let reader = |index| (TaskId { plan: id, index }, plan);
-            plan.consumers(dataset, |tasks, _| readers.extend(tasks.map(reader)));
-        }
-        readers.retain(|&(task, plan)| self.stands(task, plan));
-        readers
-    }
-
     /// `None` if none of these plans makes the name, or it was dropped.
     pub fn latest(&self, plain: &str) -> Result<Option<Version<'p>>, Fork> {
         let mut live = self.live(plain);
@@ -317,13 +309,18 @@ impl<'p> Versions<'p> {
             BTreeMap::from_iter(self.plans.iter().map(|&(id, plan)| (id, (plan, plan.tags()))));
         while let Some(task) = open.pop() {
             let Some((plan, tags)) = plans.get(&task.plan) else { continue };
-            for input in plan.inputs(task.index) {
+            for (position, input) in (0..).zip(plan.inputs(task.index)) {
                 for &id in makers.get(&task.plan).into_iter().flatten() {
                     let Some((maker, _)) = plans.get(&id) else { continue };
                     let Some(index) = maker.producer(&input) else { continue };
                     let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
                     // A planner may name one version on purpose.
-                    if !tag.is_empty() && input.ends_with(tag) && !tags.contains(tag) {
+                    let is_named = || {
+                        !tags.contains(tag)
+                            || plan.is_follower(task.index)
+                                && self.names(task, plan, position, &input)
+                    };
+                    if !tag.is_empty() && input.ends_with(tag) && is_named() {
                         continue;
                     }
                     let is_new = is_new(source);

@@ -1,6 +1,7 @@
 //! A corrected file runs only what it changes, and what is built on that.
 
 mod followers;
+mod named;
 mod orders;
 mod times;
 
@@ -301,7 +302,7 @@ fn a_redo_keeps_the_home_that_the_file_names_until_that_is_retired() {
         if expected.is_none() {
             bench.command(0, Command::Retire(home)).unwrap();
         }
-        let kin = bench.hosts[0].node.inspect(0).kin_to_redo(p).unwrap();
+        let kin = bench.hosts[0].node.inspect(0).kin_to_redo(p, &[]).unwrap();
         let redo = kin.redo((p, 0..1), name, &[], Vec::new()).unwrap();
         bench.submit(0, redo.def());
         assert_eq!(redo.def().home(), expected);

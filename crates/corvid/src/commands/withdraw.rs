@@ -1,4 +1,4 @@
-use corvid_api::Action;
+use corvid_api::{Action, Client, Part, Selection, TasksQuery};
 
 use crate::exit::Outcome;
 use crate::planner::Connection;
@@ -28,14 +28,55 @@ pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let action = Action::Withdraw { reason: args.reason, successor: args.successor };
         let ordered = args.tasks.order(client, action).await?;
+        let exit = orders::show(output, &ordered, "withdrew")?;
         let query = corvid_api::PlanQuery { plan: ordered.plan.clone(), stale: true };
         for part in client.revisions(&query).await.into_iter().flat_map(|view| view.answer.parts) {
-            if part.plan != ordered.plan && !part.tag.is_empty() {
-                output
-                    .note(format!("The results of the revision {0} are not withdrawn, and `--latest` reads them. To \
-                     withdraw those, name {0} as the plan.", part.name));
+            if part.plan != ordered.plan
+                && !part.tag.is_empty()
+                && let Some(names) = successors(client, &part, &args.tasks.selection()?).await?
+            {
+                output.note(format!(
+                    "The results of the revision {0} are not withdrawn, and `--latest` reads them. To \
+                     withdraw those, run `corvid withdraw {0}{names}` with your reason.",
+                    part.name
+                ));
             }
         }
-        orders::show(output, &ordered, "withdrew")
+        Ok(exit)
     })
+}
+
+/// The arguments that choose those of a revision's tasks which stand for the selected ones, if any do. It
+/// may have others, also of other plans.
+async fn successors(
+    client: &Client,
+    part: &Part,
+    selection: &Selection,
+) -> anyhow::Result<Option<String>> {
+    let is_selected = |plain: &str| match selection {
+        Selection::Prefix(prefix) => plain.starts_with(prefix),
+        Selection::Names(names) => {
+            let process = plain.rsplit_once('/').map_or(plain, |it| it.0);
+            names.iter().any(|name| name == plain || name == process)
+        }
+        _ => true,
+    };
+    let mut query = TasksQuery { plan: part.plan.clone(), stale: true, ..TasksQuery::default() };
+    let (mut names, mut is_whole) = (String::new(), true);
+    loop {
+        let page = client.tasks(&query).await?.answer;
+        for task in page.rows {
+            if part.has(&task)
+                && is_selected(task.name.strip_suffix(&part.tag).unwrap_or(&task.name))
+            {
+                names.extend([" ", &task.name]);
+            } else {
+                is_whole = false;
+            }
+        }
+        query.after = page.next;
+        if query.after.is_none() {
+            return Ok((!names.is_empty()).then(|| if is_whole { String::new() } else { names }));
+        }
+    }
 }

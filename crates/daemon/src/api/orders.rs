@@ -186,9 +186,10 @@ pub async fn redo(
     let _turn = api.bulk_turn().await;
     let take = move |node: &Inspector| {
         let (state, old) = view::defined_plan(node, &query.plan)?;
-        let kin = node.kin_to_redo(state.id).ok_or_else(|| revisions::absent(&query.plan))?;
-        let earlier = reading.iter().map(|redo| Ok(view::defined_plan(node, redo)?.1));
-        let earlier = earlier.collect::<Result<Vec<_>>>()?;
+        let earlier =
+            reading.iter().map(|redo| view::defined_plan(node, redo).map(|it| (it.0.id, it.1)));
+        let (ids, earlier) = earlier.collect::<Result<(Vec<_>, Vec<_>)>>()?;
+        let kin = node.kin_to_redo(state.id, &ids).ok_or_else(|| revisions::absent(&query.plan))?;
         Ok((node.witnesses_of_redo(&old), (state.id, old, kin), earlier))
     };
     let new = api.study(true, take, move |(witnesses, (id, old, kin), earlier), _| {

@@ -77,20 +77,26 @@ impl Inspector<'_> {
 
     /// `plan` may be a revision. With a corrected `file`, it has all that is needed to revise the plan.
     pub fn kin(&self, plan: PlanId, file: Option<&Plan>) -> Option<Kin> {
-        self.search_kin(plan, file, file.is_some())
+        self.search_kin(plan, &[], file, file.is_some())
     }
 
-    /// It has all that is needed to redo tasks of the plan.
-    pub fn kin_to_redo(&self, plan: PlanId) -> Option<Kin> {
-        self.search_kin(plan, None, true)
+    /// It has all that is needed to redo tasks of the plan, reading from the `earlier` redos.
+    pub fn kin_to_redo(&self, plan: PlanId, earlier: &[PlanId]) -> Option<Kin> {
+        self.search_kin(plan, earlier, None, true)
     }
 
-    fn search_kin(&self, plan: PlanId, file: Option<&Plan>, with_inputs: bool) -> Option<Kin> {
+    fn search_kin(
+        &self,
+        plan: PlanId,
+        also: &[PlanId],
+        file: Option<&Plan>,
+        with_inputs: bool,
+    ) -> Option<Kin> {
         let plans = &self.node.plans;
         let first = self.plan(plan).map(|_| plans.first_of(plan))?;
         let (revisions, next_number) = plans.series(first, Series::Revisions);
         let witnesses = self.witnesses_of_redo(self.plan(first)?);
-        let mut open = [&revisions[..], &[first, plan]].concat();
+        let mut open = [&revisions[..], &[first, plan], also].concat();
         let mut others = Vec::new();
         if let Some(file) = file {
             open.extend(plans.revisions_under(file.inputs_outline().prefixes()));
@@ -182,6 +188,11 @@ fn health(state: &PlanState, gone: &[(TaskId, Health)]) -> RangeMap<u32, Health>
         }
     }
     for (tasks, cell) in state.cells() {
+        if cell.cancelled() {
+            let is_halted = |stage| matches!(stage, Stage::Skipped | Stage::Local | Stage::Saved);
+            let halted = state.stages(tasks.clone()).filter(|it| is_halted(it.1));
+            health.extend(halted.map(|(tasks, _)| (tasks, Health::Halted)));
+        }
         if (cell.flagged() || cell.withdrawn().is_some()) && (cell.closed || !cell.cancelled()) {
             health.insert(tasks, Health::Broken);
         }
@@ -232,7 +243,7 @@ impl Kin {
         self.versions().standing(self.first)
     }
 
-    /// See [`Versions::redo`].
+    /// See [`Versions::redo`]. It begins no earlier than the plan.
     pub fn redo(
         &self,
         tasks: (PlanId, impl Iterator<Item = u32>),
@@ -240,7 +251,10 @@ impl Kin {
         earlier: &[&Plan],
         witnesses: Vec<NodeId>,
     ) -> Result<Plan, PlanError> {
-        self.versions().redo(tasks, name, earlier, (witnesses, self.home), &self.fleet)
+        let timed = self.plans().find(|(state, plan)| state.id == tasks.0 && plan.def().is_timed());
+        let start = timed.map(|(state, _)| state.header.submitted).filter(|&at| at > self.now);
+        let keys = self.home.map(PlanKey::Home).into_iter().chain(start.map(PlanKey::Start));
+        self.versions().redo(tasks, name, earlier, (witnesses, keys.collect()), &self.fleet)
     }
 
     /// Takes the file that the snapshot was made for.

@@ -191,7 +191,7 @@ impl<'p> Drafting<'p> {
                         && file.home() == written.plan.def.home()
                         && new == BlockDef { inputs, kind_version, ..block_of(&written) }
                 }
-                Health::Done | Health::Gone => true,
+                Health::Done | Health::Halted | Health::Gone => true,
                 Health::Lost | Health::Broken | Health::Cancelled => false,
             })
     }
@@ -220,12 +220,6 @@ impl<'p> Drafting<'p> {
         self.versions.all(&plain).iter().find(|it| it.name == plain).map_or(plan, |it| it.plan)
     }
 
-    /// The plain name of which this is a version.
-    fn plain<'n>(&self, name: &'n str) -> &'n str {
-        let maker = self.relatives.values().find(|it| it.plan.producer(name).is_some());
-        maker.and_then(|it| name.strip_suffix(it.plan.revision_tag())).unwrap_or(name)
-    }
-
     /// A name that no task has had is bound as in any plan, which keeps others from taking it.
     fn fresh_name(&self, plain: &str, tag: &str) -> String {
         [plain, if self.versions.all(plain).is_empty() { "" } else { tag }].concat()
@@ -235,19 +229,18 @@ impl<'p> Drafting<'p> {
         &self,
         plan: &Plan,
         task: u32,
+        written: &[String],
         tag: &str,
         input_tags: &mut BTreeSet<String>,
     ) -> Result<BlockDef, PlanError> {
         let mut inputs = Vec::new();
-        for input in plan.inputs(task) {
-            // The file may name one version on purpose.
-            let plain = if std::ptr::eq(plan, self.file) { &input } else { self.plain(&input) };
+        for plain in written {
             if self.fresh.contains(plain) {
                 inputs.push(Some(self.fresh_name(plain, tag)));
                 continue;
             }
             let name = self.versions.current(plain)?;
-            if name != plain {
+            if name != *plain {
                 input_tags.insert(name[plain.len()..].to_owned());
             }
             inputs.push(Some(name));
@@ -267,7 +260,13 @@ impl<'p> Drafting<'p> {
             if names > MOST_NAMES {
                 return Err(too_many_names());
             }
-            let mut block = self.spell_out(plan, task, tag, &mut input_tags)?;
+            let written = match relative {
+                Some(it) => {
+                    self.versions.inputs_as_written(TaskId { plan: it.id, index: task }, plan)
+                }
+                None => plan.inputs(task),
+            };
+            let mut block = self.spell_out(plan, task, &written, tag, &mut input_tags)?;
             let Some(Relative { id, homes, amended, .. }) = relative else {
                 shift_editions(&mut block, self.file.def.start().unwrap_or(self.now), begins);
                 draft.push(&block);

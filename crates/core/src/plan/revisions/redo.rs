@@ -9,7 +9,7 @@ use super::{Version, Versions};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::plan::deriving::{MOST_NAMES, too_many_names};
-use crate::plan::{Draft, Plan, PlanError, PlanKey};
+use crate::plan::{Draft, Plan, PlanError, PlanKeys};
 
 impl<'p> Versions<'p> {
     /// The checked plan `name`, which repeats these tasks and all in their plan that are built on
@@ -20,7 +20,7 @@ impl<'p> Versions<'p> {
         (id, tasks): (PlanId, impl Iterator<Item = u32>),
         name: &str,
         earlier: &[&Plan],
-        (witnesses, home): (Vec<NodeId>, Option<NodeId>),
+        (witnesses, keys): (Vec<NodeId>, PlanKeys),
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
         let unknown = || PlanError::of_plan("this node does not have the plan".into());
@@ -31,19 +31,19 @@ impl<'p> Versions<'p> {
         let mut draft = Draft::default();
         for (task, plan) in tasks {
             let mut inputs = Vec::new();
-            for input in plan.inputs(task.index) {
-                let plain = plan.as_written(&input);
+            for (input, plain) in
+                plan.inputs(task.index).into_iter().zip(&self.inputs_as_written(task, plan))
+            {
                 let remade = |it: &&Plan| it.name_of_redone(plain).or(it.name_of_redone(&input));
                 inputs.push(Some(match earlier.iter().find_map(remade) {
                     _ if names.contains(plain) => format!("{name}/{plain}"),
-                    Some(remade) => remade,
+                    Some(remade) => self.current(&remade)?,
                     None => self.current(plain)?,
                 }));
             }
             let output = format!("{name}/{}", plan.plain_name(task.index));
             draft.push(&plan.spell_out(task.index, &output, &inputs, fleet));
         }
-        let keys = home.map(PlanKey::Home).into_iter().collect();
         draft.with_keys(keys).into_compact(name.into(), witnesses, fleet)
     }
 
@@ -82,12 +82,5 @@ impl Plan {
     /// The output that stands for this dataset, if this plan is a redo of the task that makes it.
     pub fn name_of_redone(&self, dataset: &str) -> Option<String> {
         Some(format!("{}/{dataset}", self.def().name)).filter(|it| self.producer(it).is_some())
-    }
-
-    /// One of its inputs, without a tag that it has added as a revision.
-    fn as_written<'n>(&self, input: &'n str) -> &'n str {
-        let mut tags =
-            self.def.revision().into_iter().flat_map(|it| it.input_tags.iter().chain([&it.tag]));
-        tags.find_map(|tag| input.strip_suffix(tag.as_str())).unwrap_or(input)
     }
 }

@@ -1,5 +1,6 @@
 //! Which tasks stand when plans that read each other are revised, also on nodes that cannot talk.
 
+use corvid_core::io::Sealing;
 use corvid_core::time::SOL;
 
 use super::*;
@@ -146,4 +147,19 @@ fn a_revision_keeps_a_released_result_that_cannot_be_made_again() {
         finish(&mut bench, [p, q]);
         assert!(stands_for(&bench, "map").unwrap().starts_with("map@"));
     }
+}
+
+#[test]
+fn a_skipped_task_that_is_cancelled_is_not_taken_along() {
+    let mut bench = Bench::new();
+    bench.put(0, "raw/frame", "frame");
+    let meshes = |input| small("p", &[("mesh", "", &[input])]);
+    let p = bench.submit(0, &meshes("raw/farme"));
+    let q = bench.submit(0, &small("q", &[("map", "", &["mesh"])]));
+    let sealing = Sealing { prefix: "raw/".into(), empty: false, partial: true };
+    bench.command(0, Command::Seal(sealing)).unwrap();
+    bench.link_all();
+    assert!(bench.run_until(|it| latest(it, q)[0].stage == Stage::Skipped));
+    order(&mut bench, 0, q, Order::Cancel);
+    assert_eq!(revise(&mut bench, 0, p, meshes("raw/frame")), Ok([0, 1, 0]));
 }

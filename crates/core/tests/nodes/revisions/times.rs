@@ -94,3 +94,92 @@ fn a_revised_repeat_is_due_from_now_and_keeps_the_times_of_its_editions() {
     let cell = bench.hosts[0].node.ledger().task(latest(&bench, p)[0].task).unwrap();
     assert_eq!(cell.timing, corvid_core::ledger::timing::Timing::OnTime);
 }
+
+fn ahead(word: &str) -> PlanDef {
+    PlanDef { keys: [PlanKey::Start(SOL)].into(), ..small("p", &[("targets", word, &[])]) }
+}
+
+#[test]
+fn each_revision_of_a_plan_that_is_ahead_takes_its_readers_along() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &ahead("1"));
+    let q = bench.submit(0, &small("q", &[("route", "", &["targets"])]));
+    for word in ["2", "3"] {
+        assert_eq!(revise(&mut bench, 0, p, ahead(word)), Ok([0, 2, 0]));
+    }
+    bench.wait(SOL);
+    bench.link_all();
+    finish(&mut bench, [p, q]);
+}
+
+/// A gather that lacks an input, and a task that reads it and `targets`.
+fn routes(word: &str) -> PlanDef {
+    let mut file = small("q", &[("route", "", &["map", "targets"])]);
+    let map = gather("map", &["raw/1", "raw/2"], 3 * HOUR);
+    file.blocks.push(BlockDef { args: vec![word.into()], ..map });
+    file
+}
+
+#[test]
+fn a_revision_that_is_ahead_holds_back_no_gather_of_another_plan() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.drain();
+    bench.put(0, "raw/1", "frame");
+    let p = bench.submit(0, &ahead("1"));
+    bench.submit(0, &routes(""));
+    revise(&mut bench, 0, p, ahead("2")).unwrap();
+    assert_eq!(first_edition(&mut bench, "map") / HOUR, 3);
+}
+
+#[test]
+fn a_home_still_makes_its_editions_after_a_revision_on_another_node() {
+    for is_own in [false, true] {
+        let mut bench = Bench::new();
+        let targets = |word| small("p", &[("targets", word, &[])]);
+        let (p, q) = (bench.submit(5, &targets("1")), bench.submit(0, &routes("1")));
+        meet(&mut bench);
+        let (plan, file) = if is_own { (q, routes("2")) } else { (p, targets("2")) };
+        revise(&mut bench, 5, plan, file).unwrap();
+        meet(&mut bench);
+        bench.link_all();
+        bench.drain();
+        bench.put(0, "raw/1", "frame");
+        assert_eq!(first_edition(&mut bench, "map") / HOUR, 3);
+        assert!(bench.hosts[5].node.locate("raw/1").is_none());
+    }
+}
+
+#[test]
+fn a_redo_keeps_a_start_that_is_ahead() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &ahead("1"));
+    for start in [Some(SOL), None] {
+        let kin = bench.hosts[0].node.inspect(bench.now).kin_to_redo(p, &[]).unwrap();
+        assert_eq!(kin.redo((p, 0..1), "b", &[], Vec::new()).unwrap().def().start(), start);
+        bench.wait(SOL + HOUR);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a new repeat reads the replaced result")]
+fn a_repeat_that_is_made_after_a_revision_reads_its_result() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let library = |word| small("p", &[("library", word, &[])]);
+    let p = bench.submit(0, &library("wrong"));
+    let repeat = Repeat { variable: "sol".into(), period: SOL, ..Repeat::default() };
+    let draft = Draft::from_iter(small("", &[("map/{sol}", "", &["library"])]).blocks);
+    let daily = draft.into_standing("daily".into(), vec![], repeat, &bench.fleet).unwrap();
+    bench.submit(0, daily.def());
+    revise(&mut bench, 0, p, library("right")).unwrap();
+    let maker = |it: &Bench, name: &str| it.hosts[0].node.inspect(0).producer(name);
+    let name = (0..99).map(|sol| format!("map/{sol}")).find(|it| maker(&bench, it).is_none());
+    for _ in 0..48 {
+        bench.wait(HOUR);
+        bench.drain();
+    }
+    let (task, node) = (maker(&bench, &name.unwrap()).unwrap(), bench.hosts[0].node.inspect(0));
+    let inputs = node.plan(task.plan).unwrap().inputs(task.index);
+    assert_eq!(inputs, [node.latest("library").unwrap()], "a new repeat reads the replaced result");
+}

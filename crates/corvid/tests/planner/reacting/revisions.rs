@@ -269,3 +269,52 @@ fn an_order_for_a_revised_plan_is_never_seen_in_part() {
         });
     }
 }
+
+fn library(word: &str) -> String {
+    block("library", &format!("echo {word} > $1"), "")
+}
+
+#[test]
+fn a_redo_reads_what_has_replaced_the_result_of_an_earlier_redo() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &library("wrong"));
+    basin.hand_out("meshes", &block("mesh", JOIN, "inputs = ['library']"));
+    basin.hand_out("maps", &block("map", JOIN, "inputs = ['mesh']"));
+    basin.run("l1", "redo meshes --as meshes-b").exits(0);
+    basin.run("l1", "wait meshes-b --timeout 2m").exits(0);
+    correct(&basin, "l1", &library("right"));
+    basin.run("l1", "redo p@r1 map --as maps-b --reading meshes-b").exits(0);
+    assert_eq!(basin.run("l1", "get maps-b/map --timeout 2m").out, "right\n");
+}
+
+#[test]
+fn withdraw_names_only_the_revised_tasks_that_stand_for_those_it_was_given() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &library("wrong"));
+    basin.hand_out("q", &block("map/{i}", JOIN, "each = { i = '1..2' }\ninputs = ['library']"));
+    correct(&basin, "l1", &library("right"));
+    basin.run("l1", "wait p@r1 --timeout 2m").exits(0);
+    let ran = basin.run("l1", "withdraw q map/2 --reason smudged").exits(0);
+    let advice = ran.err.split('`').find_map(|it| it.strip_prefix("corvid withdraw"));
+    basin.run("l1", &format!("withdraw{} --reason smudged", advice.unwrap())).exits(0);
+    for (name, code) in [("library", 0), ("map/1", 0), ("map/2", 1)] {
+        basin.run("l1", &format!("get {name} --latest")).exits(code);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the outputs are of two runs")]
+fn an_output_that_a_revision_adds_agrees_with_the_kept_one_or_is_flagged() {
+    let basin = Basin::with(&fleet(1, 2));
+    let plan = |more: &str| {
+        let outputs = format!("outputs.coarse = {{ size = '1 kB' }}\n{more}");
+        let block = block("mesh", "mkdir $1; date +%s%N | tee $1/coarse > $1/fine", &outputs);
+        Vec::from_iter(block.lines().filter(|it| !it.contains("output_size"))).join("\n")
+    };
+    basin.hand_out("p", &plan(""));
+    basin.run("l1", "wait p --timeout 2m").exits(0);
+    correct(&basin, "l1", &plan("outputs.fine = { size = '1 kB' }"));
+    let [fine, coarse] = ["fine", "coarse"]
+        .map(|it| basin.run("l1", &format!("get mesh/{it} --latest --timeout 2m")));
+    assert!(coarse.code != 0 || fine.exits(0).out == coarse.out, "the outputs are of two runs");
+}

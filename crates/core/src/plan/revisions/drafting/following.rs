@@ -14,17 +14,22 @@ impl<'p> Drafting<'p> {
     pub(super) fn readers(&self, dataset: &str) -> Vec<(TaskId, &'p Plan)> {
         let mut readers = self.versions.readers(dataset);
         readers.retain(|&(task, plan)| {
-            self.health(task) != Some(Health::Cancelled)
-                && !self.former.contains(&plan.plain_name(task.index))
+            !self.is_cancelled(task) && !self.former.contains(&plan.plain_name(task.index))
         });
         readers
     }
 
+    fn is_cancelled(&self, task: TaskId) -> bool {
+        matches!(self.health(task), Some(Health::Cancelled | Health::Halted))
+    }
+
     pub(super) fn follow(&mut self, dataset: &str) {
         for (task, plan) in self.readers(dataset) {
-            let is_ahead = plan.def.is_timed() && self.now < self.relatives[&task.plan].begins;
+            let written = self.versions.written(&Version::of(task, plan));
+            let is_ahead =
+                written.plan.def.is_timed() && self.now < self.relatives[&written.task.plan].begins;
             if is_ahead || self.health(task).is_none() {
-                self.left_behind.insert(&plan.def.name);
+                self.left_behind.insert(&written.plan.def.name);
             } else {
                 self.take_along(task, plan);
             }
@@ -38,7 +43,8 @@ impl<'p> Drafting<'p> {
     }
 
     /// Makes those of a fresh task's inputs again whose results are gone. An edition lies within one
-    /// plan, so the open inputs through which the task gets its editions come along too.
+    /// plan, so the open inputs through which the task gets its editions come along too, unless the
+    /// revision would hold them back.
     pub(super) fn restore_inputs(&mut self, plain: &str) {
         let own = self.file.producer(plain).map(|task| (None, self.file, task));
         let other = |it: Version<'p>| (Some(it.task.plan), it.plan, it.task.index);
@@ -46,21 +52,26 @@ impl<'p> Drafting<'p> {
         else {
             return;
         };
-        for input in plan.inputs(task) {
+        let written = match id {
+            Some(id) => self.versions.inputs_as_written(TaskId { plan: id, index: task }, plan),
+            None => plan.inputs(task),
+        };
+        for (input, written) in plan.inputs(task).into_iter().zip(written) {
             let with_editions = self
                 .with_editions
                 .entry(id)
                 .or_insert_with(|| plan.with_editions().unwrap_or_default());
             let has_editions = plan.producer(&input).is_some_and(|it| with_editions.contains(&it));
-            let input = self.plain(&input);
-            let own = self.file.producer(input);
-            for version in self.versions.live(input) {
+            let own = self.file.producer(&written);
+            for version in self.versions.live(&written) {
+                let begins = self.relatives[&version.task.plan].begins.max(self.now);
+                let is_in_time = self.start().is_none_or(|start| start <= begins);
                 match (self.health(version.task), own) {
                     (Some(Health::Gone), Some(task)) => self.remake_own(task),
                     (Some(Health::Gone | Health::Lost), None) => {
                         self.take_along(version.task, version.plan)
                     }
-                    (Some(Health::Open), _) if has_editions => {
+                    (Some(Health::Open), _) if has_editions && is_in_time => {
                         self.take_along(version.task, version.plan)
                     }
                     _ => {}
@@ -74,7 +85,7 @@ impl<'p> Drafting<'p> {
     pub(super) fn leave_forks(&mut self) -> BTreeSet<&'p str> {
         let with_plan = |&task: &TaskId| (task, &*self.relatives[&task.plan].plan);
         let followers = self.followers.iter().map(with_plan);
-        let mut open = Vec::from_iter(followers.filter(|it| self.needs_a_choice(it.1, it.0.index)));
+        let mut open = Vec::from_iter(followers.filter(|it| self.needs_a_choice(it.1, it.0)));
         let (mut plans, mut names) = (BTreeSet::new(), FxHashSet::default());
         while let Some((task, plan)) = open.pop() {
             let plain = plan.plain_name(task.index);
@@ -94,16 +105,14 @@ impl<'p> Drafting<'p> {
 
     /// The sides of a fork can be joined only if all are copies of one task that a planner wrote, and
     /// none is cancelled.
-    fn needs_a_choice(&self, plan: &Plan, task: u32) -> bool {
+    fn needs_a_choice(&self, plan: &'p Plan, task: TaskId) -> bool {
         let differ = |pair: &[Version<'p>]| {
             self.versions.written(&pair[0]).task != self.versions.written(&pair[1]).task
-                || pair.iter().any(|it| self.health(it.task) == Some(Health::Cancelled))
+                || pair.iter().any(|it| self.is_cancelled(it.task))
         };
-        let stays_forked = |input: &String| {
-            let plain = self.plain(input);
-            !self.fresh.contains(plain) && self.versions.latest(plain).is_err()
-        };
-        self.versions.live(&plan.plain_name(task)).windows(2).any(differ)
-            || plan.inputs(task).iter().any(stays_forked)
+        let stays_forked =
+            |plain: &String| !self.fresh.contains(plain) && self.versions.latest(plain).is_err();
+        self.versions.live(&plan.plain_name(task.index)).windows(2).any(differ)
+            || self.versions.inputs_as_written(task, plan).iter().any(stays_forked)
     }
 }

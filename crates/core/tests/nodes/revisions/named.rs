@@ -1,0 +1,69 @@
+//! A planner may name one version of a result, with its tag.
+
+use super::*;
+
+fn survey(map: &str, library: &str) -> PlanDef {
+    small("p", &[("map", map, &[]), ("library", library, &[])])
+}
+
+fn current(bench: &Bench, name: &str) -> String {
+    bench.hosts[0].node.inspect(0).latest(name).unwrap()
+}
+
+/// Those of the task that now stands for the name.
+fn inputs(bench: &Bench, name: &str) -> Vec<String> {
+    let node = bench.hosts[0].node.inspect(0);
+    let task = node.producer(&current(bench, name)).unwrap();
+    node.plan(task.plan).unwrap().inputs(task.index)
+}
+
+fn redo(bench: &mut Bench, plan: PlanId, name: &str) {
+    let kin = bench.hosts[0].node.inspect(0).kin_to_redo(plan, &[]).unwrap();
+    bench.submit(0, kin.redo((plan, 0..1), name, &[], Vec::new()).unwrap().def());
+}
+
+#[test]
+fn a_task_keeps_the_versions_that_it_names_and_so_does_its_redo() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &survey("1", "old"));
+    let [second, third] = ["2", "3"].map(|word| {
+        revise(&mut bench, 0, p, survey(word, "old")).unwrap();
+        current(&bench, "map")
+    });
+    let file = small("q", &[("difference", "", &[&second, &third, "library"])]);
+    let q = bench.submit(0, &file);
+    redo(&mut bench, q, "b");
+    for (map, library, to_run) in [("3", "old", 0), ("3", "new", 3), ("4", "new", 1), ("5", "", 4)]
+    {
+        assert_eq!(revise(&mut bench, 0, p, survey(map, library)).unwrap()[1], to_run);
+        for name in ["difference", "b/difference"] {
+            assert_eq!(inputs(&bench, name), [&*second, &third, &current(&bench, "library")]);
+        }
+        assert_eq!(revise(&mut bench, 0, q, file.clone()), Ok([1, 0, 0]));
+    }
+}
+
+#[test]
+fn a_redo_follows_an_input_whose_tag_no_planner_wrote() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &survey("1", "old"));
+    revise(&mut bench, 0, p, survey("2", "old")).unwrap();
+    let q = bench.submit(0, &small("q", &[("route", "", &["map"])]));
+    redo(&mut bench, q, "b");
+    for word in ["3", "4"] {
+        revise(&mut bench, 0, p, survey(word, "old")).unwrap();
+        assert_eq!(inputs(&bench, "b/route"), [current(&bench, "map")]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the named version is swapped")]
+fn a_corrected_file_keeps_a_named_version_whose_tag_another_input_is_given() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &survey("1", "old"));
+    revise(&mut bench, 0, p, survey("2", "new")).unwrap();
+    let (q, second) = (bench.submit(0, &small("q", &[("route", "", &[])])), current(&bench, "map"));
+    revise(&mut bench, 0, q, small("q", &[("route", "", &[&second, "library"])])).unwrap();
+    revise(&mut bench, 0, p, survey("3", "new")).unwrap();
+    assert_eq!(inputs(&bench, "route")[0], second, "the named version is swapped");
+}
