@@ -47,10 +47,15 @@ impl<'p> Versions<'p> {
             let plain_inputs = |plan: &Plan, task| {
                 Vec::from_iter(plan.inputs(task).iter().map(|it| self.plain(it).to_owned()))
             };
-            // Only its name and its inputs show that a task is a redo.
+            // Only its name and its inputs, which may be redone too, show that a task is a redo.
             let inputs = plain_inputs(plan, task.index);
+            let reads_alike = |old: &Version| {
+                let its = plain_inputs(old.plan, old.task.index);
+                its.len() == inputs.len()
+                    && inputs.iter().zip(&its).all(|(new, old)| new.ends_with(old))
+            };
             let mut versions = self.live(old).into_iter().chain(self.all(old));
-            Some(self.written(&versions.find(|it| plain_inputs(it.plan, it.task.index) == inputs)?))
+            Some(self.written(&versions.find(reads_alike)?))
         };
         std::iter::successors(Some(self.written(&Version::of(task, plan))), redone).collect()
     }

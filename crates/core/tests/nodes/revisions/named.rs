@@ -48,11 +48,11 @@ fn a_redo_follows_an_input_whose_tag_no_planner_wrote() {
     let mut bench = Bench::new();
     let p = bench.submit(0, &survey("1", "old"));
     revise(&mut bench, 0, p, survey("2", "old")).unwrap();
-    let q = bench.submit(0, &small("q", &[("route", "", &["map"])]));
+    let q = bench.submit(0, &small("q", &[("goal", "", &[]), ("route", "", &["map", "goal"])]));
     redo(&mut bench, q, "b");
     for word in ["3", "4"] {
         revise(&mut bench, 0, p, survey(word, "old")).unwrap();
-        assert_eq!(inputs(&bench, "b/route"), [current(&bench, "map")]);
+        assert_eq!(inputs(&bench, "b/route"), [&current(&bench, "map"), "b/goal"]);
     }
 }
 

@@ -1,0 +1,11 @@
+# A gather that was revised away from its home lost its edition
+
+A tester that is a model saw no edition come, though the home had three of four inputs.
+
+**Cause.** The revising node was a revision's only home, and an edition takes only what is on a home.
+
+**Fix.** A revision starts with the homes of the plan that it corrects, unless it changes `home`, and with those of any other plan whose gather it takes along. Retired nodes are left out.
+
+**Test.** `a_home_still_makes_its_editions_after_a_revision_on_another_node` in crates/core/tests/nodes/revisions/times.rs failed without the fix.
+
+**Cost.** All of a revision's results travel to each of those homes, and each makes its own edition.
