@@ -9,3 +9,9 @@ A tester that is a model saw no edition come, though the home had three of four 
 **Test.** `a_home_still_makes_its_editions_after_a_revision_on_another_node` in crates/core/tests/nodes/revisions/times.rs failed without the fix.
 
 **Cost.** All of a revision's results travel to each of those homes, and each makes its own edition.
+
+**A second cause.** A home made no edition if another had just made one, however short. Within ten seconds of the time it now makes its own, unless
+the other has as much. `a_short_edition_of_the_revising_node_does_not_keep_the_home_from_making_its_own` failed without that.
+
+**Still open.** A home that was off at the time cannot tell whose the edition is, and makes none. Run `corvid edition` on it.
+`a_home_that_is_late_for_an_edition_makes_its_own_too` is expected to fail.

@@ -81,14 +81,20 @@ impl Node {
                     let mut editions = self.editions_among(&earlier, plan.name(task));
                     editions.any(|(_, as_of)| as_of >= at)
                 };
-                due.extend(block.tasks.clone().filter(|task| !is_dealt_with(task)));
+                // Another home, with other inputs, may be a moment ahead.
+                let is_its_turn = is_home && now - at < PUNCTUAL;
+                due.extend(block.tasks.clone().filter(|task| is_its_turn || !is_dealt_with(task)));
                 latest = latest.max(at);
             }
         }
         let as_of = if now - latest < PUNCTUAL { latest } else { now };
+        let serves = |task: TaskId| {
+            let edition = self.plans[&task.plan].plan.def().edition();
+            self.cx.has_result(task) || edition.is_some_and(|it| it.as_of >= latest)
+        };
         // It is refused only if the fleet can no longer run the gather, which then fails for that.
         if let Ok(Some(edition)) = self.draft_edition(id, due, as_of)
-            && self.edition_as_full_as(id, &edition, |task| self.cx.has_result(task)).is_none()
+            && self.edition_as_full_as(id, &edition, serves).is_none()
         {
             self.launch_edition(id, edition);
         }

@@ -1,7 +1,7 @@
 //! What a revision makes of starts, deadlines and the times of editions.
 
 use corvid_core::plan::{BlockKey, Draft, Editions, Repeat};
-use corvid_core::time::{Millis, SOL};
+use corvid_core::time::{Millis, SECOND, SOL};
 
 use super::*;
 
@@ -182,4 +182,55 @@ fn a_repeat_that_is_made_after_a_revision_reads_its_result() {
     let (task, node) = (maker(&bench, &name.unwrap()).unwrap(), bench.hosts[0].node.inspect(0));
     let inputs = node.plan(task.plan).unwrap().inputs(task.index);
     assert_eq!(inputs, [node.latest("library").unwrap()], "a new repeat reads the replaced result");
+}
+
+/// A revised gather and the time of its edition. The home has two inputs, and the revising node has one.
+fn revised_elsewhere() -> (Bench, Millis) {
+    let mut bench = Bench::new();
+    let maps = |last| plan(0..4, vec![gather("map", &["raw/1", "raw/2", "raw/3", last], 3 * HOUR)]);
+    let q = bench.submit(0, &maps("raw/wrong"));
+    meet(&mut bench);
+    let due = bench.now + 3 * HOUR;
+    revise(&mut bench, 5, q, maps("raw/4")).unwrap();
+    meet(&mut bench);
+    for (node, name) in [(0, "raw/1"), (0, "raw/2"), (5, "raw/3")] {
+        bench.put(node, name, name);
+    }
+    bench.wait(MINUTE);
+    bench.drain();
+    (bench, due)
+}
+
+fn pass(bench: &mut Bench, due: Millis) {
+    while bench.now < due + MINUTE {
+        bench.wait(if bench.now + 2 * MINUTE < due { MINUTE } else { SECOND });
+        bench.drain();
+    }
+}
+
+fn most_inputs(bench: &Bench) -> u32 {
+    let node = bench.hosts[0].node.inspect(0);
+    node.edition_list(&node.latest("map").unwrap()).reports()[0].has
+}
+
+#[test]
+fn a_short_edition_of_the_revising_node_does_not_keep_the_home_from_making_its_own() {
+    let (mut bench, due) = revised_elsewhere();
+    bench.restart_with_wall(0, bench.hosts[0].disk.clone(), bench.now - 3 * SECOND);
+    bench.link_all();
+    pass(&mut bench, due);
+    assert!(most_inputs(&bench) >= 2);
+}
+
+#[test]
+#[should_panic(expected = "only the short edition is made")]
+fn a_home_that_is_late_for_an_edition_makes_its_own_too() {
+    let (mut bench, due) = revised_elsewhere();
+    let disk = bench.hosts[0].disk.clone();
+    bench.link_among(1..NODES);
+    pass(&mut bench, due);
+    bench.restart(0, disk);
+    bench.link_all();
+    pass(&mut bench, due + HOUR);
+    assert!(most_inputs(&bench) >= 2, "only the short edition is made");
 }
