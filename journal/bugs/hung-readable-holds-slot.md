@@ -8,4 +8,6 @@
 
 **Test.** `a_kind_is_left_to_others_for_as_long_as_one_of_its_paths_does_not_answer`, which failed before.
 
-**Cost.** A thread for a moment, in each run of over a second. A hung mount deeper inside a readable folder is not looked for, so it still holds the warden of a kind with checkpoints, which lists every file.
+**Cost.** A thread for a moment, in each run of over a second.
+
+**Deeper mounts.** The warden of a kind with checkpoints lists every readable file, so a hung mount deep inside held it too. A model read that in the code. For such a kind the node now also looks at each mount under `readable` and `/usr`. The test's third case failed before.

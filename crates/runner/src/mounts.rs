@@ -40,6 +40,11 @@ impl AsFd for Mounts {
     }
 }
 
+pub fn points() -> io::Result<BTreeSet<PathBuf>> {
+    let point = |line: &[u8]| line.split(|&it| it == b' ').nth(4).map(unescape);
+    Ok(fs::read(LIST)?.split(|&it| it == b'\n').filter_map(point).collect())
+}
+
 /// The places of the writable mounts that follow those of another namespace, but for those that this
 /// one has covered.
 pub fn writable_from_outside() -> io::Result<BTreeSet<PathBuf>> {

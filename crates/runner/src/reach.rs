@@ -3,7 +3,7 @@
 //! No call on such a mount can be given a timeout, so each is left to a thread that nobody joins.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
@@ -14,12 +14,14 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::{Error, order, paths_in};
+use crate::{Error, mounts, order, paths_in};
 
 /// A path has this many ticks to answer. A pause of the whole node takes only one of them.
 const PATIENCE_TICKS: u32 = 50;
 const TICK: Duration = Duration::from_millis(100);
 const LOOKING_GAP: Duration = Duration::from_secs(1);
+/// Every task can read it.
+const SYSTEM: &str = "/usr";
 
 /// The paths that have not answered in time, each with the thread that waits for it.
 static OVERDUE: Mutex<Vec<(PathBuf, JoinHandle<()>)>> = Mutex::new(Vec::new());
@@ -30,35 +32,59 @@ fn overdue() -> MutexGuard<'static, Vec<(PathBuf, JoinHandle<()>)>> {
     all
 }
 
+/// Each by a path that begins with this one.
+fn mounts_in(folder: &Path) -> Vec<PathBuf> {
+    let (Ok(real), Ok(points)) = (folder.canonicalize(), mounts::points()) else {
+        return Vec::new();
+    };
+    points.iter().flat_map(|it| it.strip_prefix(&real)).map(|it| folder.join(it)).collect()
+}
+
 /// The paths that a node looks up in order to run a kind.
-#[derive(Clone)]
-pub struct Reach(BTreeSet<PathBuf>);
+#[derive(Clone, Default)]
+pub struct Reach {
+    paths: BTreeSet<PathBuf>,
+    /// For a kind that keeps checkpoints: the folders of which every file is looked up.
+    listed: Option<Vec<PathBuf>>,
+}
 
 impl Reach {
     pub fn of(kind: &Kind) -> Self {
-        let Some(command) = &kind.command else { return Self(BTreeSet::new()) };
+        let Some(command) = &kind.command else { return Self::default() };
         let named = command.iter().flat_map(|word| paths_in(word, &kind.readable));
         let searched = order::search_path(kind).split(':').map(PathBuf::from);
-        Self(named.chain(searched).chain(kind.readable.iter().cloned()).collect())
+        Self {
+            paths: named.chain(searched).chain(kind.readable.iter().cloned()).collect(),
+            listed: kind
+                .mentions("{checkpoint}")
+                .then(|| [&kind.readable[..], &[SYSTEM.into()]].concat()),
+        }
     }
 
-    pub(crate) fn with(mut self, others: &[PathBuf]) -> Self {
-        self.0.extend(others.iter().cloned());
+    pub(crate) fn with(mut self, readable: &[PathBuf]) -> Self {
+        self.paths.extend(readable.iter().cloned());
+        self.listed.iter_mut().for_each(|it| it.extend_from_slice(readable));
         self
     }
 
     /// Fails if an earlier look is still waiting for one of them. It takes no time.
     pub fn recall(&self) -> Result<(), Error> {
-        let hung = overdue().iter().map(|it| &it.0).find(|it| self.0.contains(*it)).cloned();
+        let is_needed = |path: &&PathBuf| {
+            self.paths.contains(*path)
+                || self.listed.iter().flatten().any(|it| path.starts_with(it))
+        };
+        let hung = overdue().iter().map(|it| &it.0).find(is_needed).cloned();
         hung.map_or(Ok(()), |path| Err(Error::Unanswered(path)))
     }
 
     /// Looks at each, which blocks for some seconds if one has newly stopped answering.
     pub fn check(&self) -> Result<(), Error> {
         self.recall()?;
-        let (paths, (asking, asked)) = (self.0.clone(), mpsc::channel());
+        let (Self { paths, listed }, (asking, asked)) = (self.clone(), mpsc::channel());
         let ask = move || {
-            for path in paths {
+            for path in
+                paths.into_iter().chain(listed.iter().flatten().flat_map(|it| mounts_in(it)))
+            {
                 _ = asking.send(path.clone());
                 // No cache answers the second.
                 _ = (path.metadata(), rustix::fs::statfs(&path));
@@ -100,7 +126,7 @@ impl Reach {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Error> {
-        if self.0.is_empty() {
+        if self.paths.is_empty() {
             return Ok(work());
         }
         self.recall()?;

@@ -304,14 +304,22 @@ fn a_kind_is_left_to_others_for_as_long_as_one_of_its_paths_does_not_answer() {
     if !in_own_namespace() {
         return;
     }
-    for keys in ["command = ['cat', '@/word']", "command = ['printf', 'one']\nreadable = ['@']"] {
+    for (keys, mount) in [
+        ("command = ['cat', '@/word']", "nfs"),
+        ("command = ['printf', 'one']\nreadable = ['@']", "nfs"),
+        (
+            "command = ['sh', '-c', 'printf one > {output}', '{checkpoint}']\nreadable = ['@']",
+            "nfs/a/b",
+        ),
+    ] {
         let fleet = Deployed::of(1, 1);
+        fleet.0.write("nfs/a/b/table", "");
         fleet.0.write("nfs/word", "one");
         let keys = keys.replace('@', fleet.0.path("nfs").to_str().unwrap());
         fleet.init("desk", 1, &format!("[kind.tell]\nversion = '1'\n{keys}\n"));
         fleet.copy("desk/fleet.toml", "r1");
         assert_eq!(fleet.told_on("r1", "first"), "one");
-        let mut outage = python(HANG, &fleet.0.path("nfs"));
+        let mut outage = python(HANG, &fleet.0.path(mount));
         outage(b".");
         fleet.submit_on("r1", "second");
         fleet.until_it_lists("r1", &["1 - r1 -"]);
