@@ -6,9 +6,6 @@ semaphore never gave a result.
 
 **Cause.** An earlier fix gave up a run at any try to write to `/dev/shm`.
 
-**Fix.** A refused semaphore costs the run only if the process that asked is not known to have exited with 0. To spare all would accept a
-script whose step died of it.
+**A first fix** spared a run if the process that asked had exited with 0. That accepted short outputs.
 
-**Test.** `a_program_may_do_without_a_semaphore` in crates/runner/tests/tasks, seen to fail without the fix.
-
-**Cost.** Before Linux 6.15 only the first process's status is known, so a step that asks still costs the run.
+**Fix.** The warden [serves the semaphore](refused-semaphore-cuts-both-runs.md). That page has the test and the cost.

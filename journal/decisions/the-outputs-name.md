@@ -7,11 +7,12 @@ Programs that worked then must keep their bytes.
 | --- | --- |
 | An absolute path | Built and undone. `$PWD/$1` emptied the result, and without namespaces the path differed in each run. |
 | `../made/output` | Argued only. A program that cuts at the first dot loses files. |
+| `../../(past the root)/absolute/path` | Built and undone. It survives a `cd` and `$PWD/$1`, and passed seven of eight scripts on the output's path. In the eighth, a program that cuts at the first dot had a folder accepted without one of its files. |
 | A link or folder in the working folder | Argued only. `*` would match it, where the folder used to be empty. |
 | `output`, with a check for collisions | Argued only. The scratch file and the output have one path, so no watcher can tell them apart. |
 | A bare name that no program would choose | Chosen. |
 
-No path survives both a `cd` and being joined to `$PWD`. The rare name shows where output was left after a `cd`, so that run fails. It also shows
+No path without dots survives both a `cd` and being joined to `$PWD`. The rare name shows where output was left after a `cd`. That run fails, unless a try under the climbing path leaves the same. The name also shows
 in an output that holds its own path. Such a program runs again with `output`, and so keeps its bytes.
 
 These remain:

@@ -25,6 +25,17 @@ The same runs were repeated at 8d4e5825, which has the later fixes too. Each run
 
 The host took processor time from the first run of 8d4e5825 and the last of 0.5.0. The further loss was not traced. The two threads that each run now starts, to notice a hung mount, are a guess.
 
+## Runs for each accepted script
+
+Three nodes ran ten tasks of each bash script, with no faults and without `checks_writes`. Each start opened a file of its task, and inotify counted the openings. The later build is the one that first [served semaphores](../bugs/refused-semaphore-cuts-both-runs.md).
+
+| Starts for each result | 0.5.0 | Later | 0.5.0, no namespaces | Later, no namespaces |
+| --- | --: | --: | --: | --: |
+| A pipeline that prints | 1 | 2 | 2 | 2 |
+| A pipeline into `{output}` | 1 | 2 | 2 | 2 |
+| A script that writes while a background step runs | 1 | 2 | 2 | 4 |
+| A script that leaves a draft with the output's name | 1 | 4 | 2 | 4 |
+
 ## The main job
 
 One simulated sol of the reference survey, with 63 nodes and 200,010 tasks. Every audit was clean. Its tasks are synthetic, so these figures leave out second runs.

@@ -12,7 +12,7 @@ use super::family;
 const ROUTINE_SIGNALS: [i32; 6] = [SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGUSR1, SIGUSR2];
 
 pub struct Caller {
-    pub process: Pid,
+    process: Pid,
     caught_signals: u64,
 }
 

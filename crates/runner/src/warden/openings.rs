@@ -21,6 +21,7 @@ use seccompiler::{
 
 use super::lookups::MAX_LINKS;
 use super::places::Places;
+use super::semaphores::{self, Request};
 use super::stdout::Stdout;
 use super::{Fault, sys};
 
@@ -63,6 +64,13 @@ const FOLDER_CALLS: &[i64] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_mkdir,
 ];
+/// The calls by which the C library names a semaphore and removes it, each with the path that exists.
+#[cfg(target_arch = "x86_64")]
+const NAMING_CALLS: [Call; 2] =
+    [(libc::SYS_link, None, 0, None), (libc::SYS_unlink, None, 0, None)];
+#[cfg(not(target_arch = "x86_64"))]
+const NAMING_CALLS: [Call; 2] =
+    [(libc::SYS_linkat, Some(0), 1, None), (libc::SYS_unlinkat, Some(0), 1, None)];
 /// The modes of `fallocate` that take no room.
 const FREEING: i32 =
     libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_COLLAPSE_RANGE | libc::FALLOC_FL_INSERT_RANGE;
@@ -76,6 +84,8 @@ pub struct Held {
     pub openings: bool,
     pub entries: bool,
     pub reservations: bool,
+    /// Those that may be for a semaphore, which the warden then serves.
+    pub semaphores: bool,
 }
 
 pub fn can_be_held() -> bool {
@@ -85,18 +95,30 @@ pub fn can_be_held() -> bool {
 
 pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
     let mask = if held.openings { O_ACCMODE } else { O_ACCMODE | O_EXCL };
-    let has_mode = |flags, mode: i32| {
+    let has_flags = |at, &(mask, value): &(i32, i32)| {
         let test = SeccompCmpOp::MaskedEq(mask as u64);
-        let condition = SeccompCondition::new(flags, SeccompCmpArgLen::Dword, test, mode as u64)?;
+        let condition = SeccompCondition::new(at, SeccompCmpArgLen::Dword, test, value as u64)?;
         SeccompRule::new(vec![condition])
     };
-    let openings = CALLS.iter().filter(|_| held.reopenings || held.openings);
+    let mut modes = Vec::new();
+    if held.reopenings || held.openings {
+        modes.extend([(mask, O_WRONLY), (mask, O_RDWR)]);
+    }
+    if held.semaphores {
+        modes.extend(semaphores::OPENINGS);
+    }
+    let has_mode =
+        |call: &&Call| held.reopenings || held.openings || held.semaphores && call.3.is_some();
+    let openings = CALLS.iter().filter(has_mode);
     let entries = ENTRY_CALLS.iter().filter(|_| held.entries);
+    let namings = NAMING_CALLS.iter().filter(|_| held.semaphores);
     let reservation = held.reservations.then_some(&(libc::SYS_fallocate, None, 0, None));
-    let rules = openings.chain(entries).chain(reservation).map(|&(call, .., flags)| {
-        let rules = flags.into_iter().flat_map(|at| [O_WRONLY, O_RDWR].map(|it| has_mode(at, it)));
-        rules.collect::<Result<_, _>>().map(|rules| (call, rules))
-    });
+    let rules =
+        openings.chain(entries).chain(namings).chain(reservation).map(|&(call, .., flags)| {
+            let rules =
+                flags.into_iter().flat_map(|at| modes.iter().map(move |it| has_flags(at, it)));
+            rules.collect::<Result<_, _>>().map(|rules| (call, rules))
+        });
     let (rules, arch) = (rules.collect::<Result<_, _>>()?, env::consts::ARCH.try_into()?);
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Log, arch)?;
     let mut program = BpfProgram::try_from(filter)?;
@@ -131,14 +153,35 @@ pub fn answer(
         return Ok(sys::continue_call(listener, call.id)?);
     }
     let opening = CALLS.iter().find(|it| it.0 == number);
-    let held = opening.or(ENTRY_CALLS.iter().find(|it| it.0 == number));
-    let &(_, folder, path, flags) = held.expect("the filter holds up no other call");
-    let flags = flags.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
-    let start = match folder.map(|at| argument(at) as i32) {
-        None | Some(libc::AT_FDCWD) => process.join("cwd"),
-        Some(folder) => process.join(format!("fd/{folder}")),
+    let [link, unlink] = NAMING_CALLS;
+    let held = opening.or(ENTRY_CALLS.iter().chain([&unlink]).find(|it| it.0 == number));
+    let held = *held.expect("the filter holds up no other call");
+    let flags = held.3.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
+    let path_in = |(_, folder, path, _): Call| {
+        let start = match folder.map(|at| argument(at) as i32) {
+            None | Some(libc::AT_FDCWD) => process.join("cwd"),
+            Some(folder) => process.join(format!("fd/{folder}")),
+        };
+        read_path(&process, argument(path)).map(|path| start.join(path))
     };
-    let path = read_path(&process, argument(path)).map(|path| start.join(path));
+    let (path, linked) = (path_in(held), (number == link.0).then(|| path_in(link)).flatten());
+    let request = if semaphores::OPENINGS.iter().any(|&(mask, value)| flags & mask == value) {
+        Some(Request::Open { flags })
+    } else if held == unlink {
+        Some(Request::Unlink)
+    } else {
+        linked.as_deref().and_then(semaphores::name_of).map(|from| Request::Link { from })
+    };
+    let is_like_semaphore = request.is_some() || number == link.0;
+    if let Some(request) = request.filter(|_| places.held().semaphores)
+        && let Some(name) = path.as_deref().and_then(semaphores::name_of)
+    {
+        places.note_caller(&process)?;
+        return Ok(match places.semaphores().serve(request, name)? {
+            Ok(Some(file)) => sys::end_call_with(listener, call.id, file, flags & O_CLOEXEC),
+            ended => sys::end_call(listener, call.id, ended.err()),
+        }?);
+    }
     let path = path.map(|path| if opening.is_some() { follow(&process, path) } else { path });
     let stdout = stdout.filter(|it| it.is_shared() && opening.is_some());
     let identity = |it: rustix::fs::Stat| (it.st_dev, it.st_ino);
@@ -147,11 +190,14 @@ pub fn answer(
     let Some(stdout) = stdout.filter(|_| file() == ours) else {
         // For a file without a name, the path is that of its folder.
         let is_unnamed = flags & libc::O_TMPFILE == libc::O_TMPFILE;
-        if let Some(path) = path {
+        if places.held().openings || is_like_semaphore {
+            places.note_caller(&process)?;
+        }
+        if let Some(path) = path.filter(|_| held != unlink) {
             if let Some(misaims) = places.misaims().filter(|_| !FOLDER_CALLS.contains(&number)) {
                 misaims.note(&process, &path);
             }
-            places.note_write(&process, &if is_unnamed { path.join("unnamed") } else { path })?;
+            places.note_write(&if is_unnamed { path.join("unnamed") } else { path })?;
         }
         return Ok(sys::continue_call(listener, call.id)?);
     };

@@ -8,14 +8,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::process::Pid;
-
 use super::caller::Caller;
 use super::family::Process;
 use super::naming::Misaims;
 use super::openings::Held;
 use super::room::{Counter, Room};
-use super::semaphores::{Refused, is_semaphore};
+use super::semaphores::{self, Semaphores};
 use super::shared::{SharedFolders, needed_by};
 use crate::protocol::Order;
 
@@ -31,6 +29,7 @@ pub struct Survey {
     disks: BTreeMap<u64, (PathBuf, Counter, u64)>,
     may_have_interrupted: bool,
     is_over: bool,
+    has_semaphores: bool,
     /// `None` until a try has called for them.
     pub misaims: Option<Misaims>,
 }
@@ -41,7 +40,7 @@ impl Survey {
         self.misaims = Some(Misaims::default());
     }
 
-    /// Whether the last try must be made again, with none of its openings held up.
+    /// Whether the last try must be made again, with no openings held up but those like a semaphore's.
     pub fn end_if_intrusive(&mut self) -> bool {
         self.may_have_interrupted && !std::mem::replace(&mut self.is_over, true)
     }
@@ -51,7 +50,7 @@ pub struct Places<'a> {
     survey: &'a mut Survey,
     /// Its slot, and what it reads. The folders that lead there are the same in a `/tmp` of its own.
     needed: Vec<PathBuf>,
-    refused: Refused,
+    semaphores: Semaphores,
     /// By the device of each file system, with the most that the run may keep there.
     rooms: BTreeMap<u64, (Room, u64)>,
     /// Those of `/tmp` and `/dev/shm` that are not the run's own, as they would be on another node.
@@ -83,13 +82,16 @@ impl<'a> Places<'a> {
         held.entries = (!closed.is_empty() || survey.misaims.is_some()) && !survey.is_over;
         held.openings = held.entries || is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
+        held.semaphores = is_confined
+            && shared.uncovered().any(|it| it == semaphores::FOLDER)
+            && (survey.has_semaphores || !survey.is_over);
         for (&disk, (folder, counter, most)) in &survey.disks {
             rooms.insert(disk, (Room::measure(folder, *counter), *most));
         }
         let needed = held.entries.then(|| needed_by(order)).into_iter().flatten();
         let needed = needed.flat_map(|it| it.canonicalize()).chain([slot.to_owned()]).collect();
-        let refused = Refused::default();
-        Ok(Self { survey, needed, refused, rooms, closed, is_unconfined, held })
+        let semaphores = Semaphores::default();
+        Ok(Self { survey, needed, semaphores, rooms, closed, is_unconfined, held })
     }
 
     /// The calls of which it must be told.
@@ -105,20 +107,36 @@ impl<'a> Places<'a> {
         self.survey.misaims.as_mut()
     }
 
-    /// The thread with this folder in `/proc` is about to make or write what lies at this path.
-    pub fn note_write(&mut self, thread: &Path, path: &Path) -> io::Result<()> {
-        let caller = Caller::of(thread);
-        self.survey.may_have_interrupted |=
-            self.held.openings && caller.as_ref().is_some_and(Caller::may_be_interrupted);
+    pub fn semaphores(&mut self) -> &mut Semaphores {
+        self.survey.has_semaphores = true;
+        &mut self.semaphores
+    }
+
+    /// A call of the thread with this folder in `/proc` is held up.
+    pub fn note_caller(&mut self, thread: &Path) -> io::Result<()> {
+        let is_at_risk = || Caller::of(thread).is_some_and(|it| it.may_be_interrupted());
+        if self.held.openings {
+            self.survey.may_have_interrupted |= is_at_risk();
+        } else if self.held.semaphores && is_at_risk() {
+            // No try can hold up fewer calls.
+            return Err(lack_of(Path::new(semaphores::FOLDER)));
+        }
+        Ok(())
+    }
+
+    /// The run is about to make or write what lies at this path.
+    pub fn note_write(&mut self, path: &Path) -> io::Result<()> {
         let folder = path.parent().and_then(|it| it.canonicalize().ok());
         let Some((folder, name)) = folder.zip(path.file_name()) else { return Ok(()) };
         let path = folder.join(name);
         if let Some(closed) = self.closed.iter().find(|it| self.is_open_elsewhere(it, &path)) {
-            let asker = caller.filter(|_| is_semaphore(&path)).ok_or_else(|| lack_of(closed))?;
-            self.refused.add(asker.process);
+            return Err(lack_of(closed));
         }
         if self.is_unconfined && !path.metadata().is_ok_and(|it| !it.is_file()) {
-            self.watch_disk(&folder, if is_semaphore(&path) { SEMAPHORE_BYTES } else { u64::MAX });
+            self.watch_disk(
+                &folder,
+                semaphores::name_of(&path).map_or(u64::MAX, |_| SEMAPHORE_BYTES),
+            );
         }
         Ok(())
     }
@@ -151,10 +169,6 @@ impl<'a> Places<'a> {
         }
     }
 
-    pub fn note_good_end(&mut self, process: Pid) {
-        self.refused.forget(process);
-    }
-
     /// The run is about to reserve room for this file. If that failed, it would leave no trace.
     pub fn note_reservation(&self, file: &Path, offset: u64, length: u64) -> io::Result<()> {
         let Ok(file) = file.metadata() else { return Ok(()) };
@@ -172,8 +186,8 @@ impl<'a> Places<'a> {
     }
 
     pub fn check(&mut self, family: &[Process]) -> io::Result<()> {
-        if self.refused.may_have_failed() {
-            return Err(lack_of(Path::new("/dev/shm")));
+        if self.semaphores.has_other_file() {
+            return Err(lack_of(Path::new(semaphores::FOLDER)));
         }
         self.rooms.values_mut().try_for_each(|(room, most)| room.check(family, *most))
     }

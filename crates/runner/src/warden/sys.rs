@@ -178,7 +178,16 @@ pub fn end_call_with(
 /// Lets the kernel carry out a held call.
 pub fn continue_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
     let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-    let mut answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+    send_answer(listener, libc::seccomp_notif_resp { id, val: 0, error: 0, flags })
+}
+
+/// Makes a held call fail with this error, or return 0.
+pub fn end_call(listener: BorrowedFd, id: u64, error: Option<rustix::io::Errno>) -> io::Result<()> {
+    let error = error.map_or(0, |it| -it.raw_os_error());
+    send_answer(listener, libc::seccomp_notif_resp { id, val: 0, error, flags: 0 })
+}
+
+fn send_answer(listener: BorrowedFd, mut answer: libc::seccomp_notif_resp) -> io::Result<()> {
     // SAFETY: the request reads a value of this type.
     let result = unsafe {
         libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut answer)
@@ -430,17 +439,6 @@ impl Launch<'_> {
         process::set_parent_process_death_signal(Some(Signal::KILL))?;
         mask_signals(libc::sigemptyset)
     }
-}
-
-/// The wait status of a process that anybody has reaped. The kernel keeps it since Linux 6.15.
-pub fn status_after_reaping(process: BorrowedFd) -> Option<i32> {
-    // SAFETY: it holds only numbers.
-    let mut info: libc::pidfd_info = unsafe { mem::zeroed() };
-    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
-    info.mask = wanted;
-    // SAFETY: the request fills a value of this type.
-    let result = unsafe { libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) };
-    (result == 0 && info.mask & wanted != 0).then_some(info.exit_code)
 }
 
 /// The quotas of this user and of its group, on the file system that has this file.

@@ -8,7 +8,10 @@ use rustix::process::{Signal, kill_process};
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
-use crate::rig::{Rig, fails, is_given_up, is_named, kind, plain, processes_under, text, until};
+use crate::refusals::NO_NAMESPACES;
+use crate::rig::{
+    Rig, fails, is_given_up, is_named, kind, plain, play, processes_under, text, until,
+};
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
 pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
@@ -53,11 +56,12 @@ pub async fn traffic_on_disk(disk: &Path) {
 pub async fn a_part_of_the_output_that_is_written_to_a_removed_folder_is_lost_unseen() {
     let script = "echo 1 > $0; mkdir inner; (cd inner; echo 2 >> $0); rm -r inner";
     assert_eq!(text(Rig::new().sh(script).await), "1\n", "this is no longer a known issue");
+    let ignores_error = "echo 1 > $0; cd ../in; echo 2 >> $0; :";
+    assert_eq!(text(Rig::new().sh(ignores_error).await), "1\n", "this is no longer a known issue");
 }
 
-pub async fn a_scratch_file_that_is_named_after_the_output_fails_the_run() {
+pub async fn a_scratch_file_that_is_named_by_the_outputs_whole_path_fails_the_run() {
     for script in [
-        "draft=$(mktemp -d)/$(basename $0); seq 2 -1 1 > $draft; sort $draft > $0",
         "seq 2 > $0; mkdir logs; echo done > logs/$0",
         "out=$PWD/$0; mkdir -p build/$0; cd build/$0; echo code > a.o; seq 2 > $out",
         "out=$PWD/$0; cd $(mktemp -d); seq 2 -1 1 > $0; sort $0 > $out",
@@ -65,4 +69,24 @@ pub async fn a_scratch_file_that_is_named_after_the_output_fails_the_run() {
     ] {
         fails(Rig::new().sh(script).await, "left output at");
     }
+}
+
+pub async fn a_scratch_file_with_the_outputs_name_fails_a_run_that_cannot_be_compared() {
+    let script = "echo draft > \"$(mktemp -d)/$(basename $0)\"; seq 2 > $0";
+    let keeps_checkpoints = kind(&["sh", "-c", script, "{output}", "{checkpoint}"]);
+    fails(Rig::new().run(&keeps_checkpoints, &[]).await, "left output at");
+    fails(Rig::new().sh(&format!("{script}; echo $0 >> $0")).await, "left output at");
+    let spaced = Rig::with(|root, settings| settings.dir = root.join("a b"));
+    fails(spaced.sh(script).await, "left output at");
+}
+
+pub async fn without_namespaces_a_process_that_handles_a_timer_gets_no_semaphore() {
+    play("semaphore-and-handler", NO_NAMESPACES);
+}
+
+pub async fn semaphore_and_handler(rig: &Rig) {
+    let code = "import multiprocessing as m, signal as s
+s.signal(s.SIGALRM, print); m.get_context('fork').Lock()";
+    let outcome = rig.run(&kind(&["python3", "-c", code]), &[]).await;
+    assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use crate::disks::on_a_small_disk;
 use crate::rig::{Rig, awaiting, bash, is_given_up, kind, play, text};
 
-const NO_NAMESPACES: &str = "echo 0 > /proc/sys/user/max_mnt_namespaces";
+pub const NO_NAMESPACES: &str = "echo 0 > /proc/sys/user/max_mnt_namespaces";
 const SMALL_SHM: &str = "mount -t tmpfs -o size=8m tmpfs /dev/shm";
 
 pub async fn a_run_that_cannot_reserve_its_room_gives_no_result() {
@@ -64,26 +64,57 @@ pub async fn closed_subfolder(rig: &Rig) {
     assert_eq!(text(rig.run(&program, &[]).await), "last\n");
 }
 
-pub async fn a_program_may_do_without_a_semaphore() {
-    play("no-semaphore", NO_NAMESPACES);
+pub async fn semaphores_work_alike_with_and_without_namespaces() {
+    semaphores(&Rig::new()).await;
+    play("semaphores", NO_NAMESPACES);
 }
 
-pub async fn no_semaphore(rig: &Rig) {
-    let needs = "import multiprocessing as m; m.get_context('fork').Lock()";
-    let asks = format!("try: {needs}\nexcept OSError: print(5)");
-    assert_eq!(text(rig.run(&kind(&["python3", "-c", &asks]), &[]).await), "5\n");
-    // The first hangs for lack of it. That the second, which does without, fares alike is a known issue.
-    let waits = "import signal; open('ready', 'w'); signal.pause()";
-    for helper in [format!("try: {needs}; print(5)\nfinally: {waits}"), format!("{asks}\n{waits}")]
-    {
-        let ready = awaiting(Path::new("ready"));
-        let script = format!("python3 -uc \"$0\" > part & {ready}; kill $!; wait; cat part");
-        let outcome = rig.run(&kind(&["sh", "-c", &script, &helper]), &[]).await;
-        assert!(is_given_up(&outcome), "{helper}: {outcome:?}");
+const POOL_IN_A_THREAD: &str = "import multiprocessing as m, threading
+def rows():
+    with m.get_context('METHOD').Pool(2) as pool: print(sum(pool.map(abs, [2, -3])))
+threading.Thread(target=rows).start()";
+
+/// It leaves a name, which the next run must not find.
+const NAMED: &str = "import ctypes as t, errno, os
+c = t.CDLL(None, use_errno=True); c.sem_open.restype = t.c_void_p
+def get(flags): return c.sem_open(b'/corvid-test', flags, 0o600, 4)
+assert not get(0) and t.get_errno() == errno.ENOENT
+c.sem_post(t.c_void_p(get(os.O_CREAT)))
+assert not get(os.O_CREAT | os.O_EXCL) and t.get_errno() == errno.EEXIST
+value = t.c_int(); c.sem_getvalue(t.c_void_p(get(0)), t.byref(value))
+assert [c.sem_unlink(b'/corvid-test') for _ in 'ab'] == [0, -1] and get(os.O_CREAT | os.O_EXCL)
+print(value.value)";
+
+pub async fn semaphores(rig: &Rig) {
+    let pools = ["fork", "spawn"].map(|it| POOL_IN_A_THREAD.replace("METHOD", it));
+    for code in [&pools[0], &pools[1], NAMED] {
+        // The second calls for a try whose other calls are not held up.
+        for script in ["exec python3 -c \"$0\"", "trap : USR1; : > f; python3 -c \"$0\" | cat"] {
+            let outcome = rig.run(&kind(&["sh", "-c", script, code]), &[]).await;
+            assert_eq!(text(outcome), "5\n", "{script}: {code}");
+        }
     }
-    for script in ["exec python3 -c \"$0\"", "python3 -c \"$0\" | wc -l"] {
-        let outcome = rig.run(&kind(&["sh", "-c", script, needs]), &[]).await;
-        assert!(is_given_up(&outcome), "{script}: {outcome:?}");
+    let helper = "import multiprocessing as m, signal
+try: m.get_context('fork').Lock(); print(5)
+finally: open('ready', 'w'); signal.pause()";
+    let ready = awaiting(Path::new("ready"));
+    let script = format!("python3 -uc \"$0\" > part & {ready}; kill $!; wait; cat part");
+    assert_eq!(text(rig.run(&kind(&["sh", "-c", &script, helper]), &[]).await), "5\n");
+    assert!(!Path::new("/dev/shm/sem.corvid-test").exists());
+}
+
+pub async fn a_run_gives_no_result_if_its_semaphores_cannot_be_served() {
+    play("unserved", NO_NAMESPACES);
+}
+
+pub async fn unserved(rig: &Rig) {
+    for code in [
+        "open('/dev/shm/sem.a', 'w')",
+        "import os, tempfile as t; os.write(t.mkstemp(prefix='sem.', dir='/dev/shm')[0], bytes(99))",
+        "import _multiprocessing as m; [m.SemLock(1, 1, 1, f'/{n}', False) for n in range(2000)]",
+    ] {
+        let outcome = rig.run(&kind(&["sh", "-c", "python3 -c \"$0\"; echo", code]), &[]).await;
+        assert!(is_given_up(&outcome), "{code}: {outcome:?}");
     }
 }
 
