@@ -124,6 +124,11 @@ impl<'a> Places<'a> {
         Ok(())
     }
 
+    /// It may have failed of a call that a signal ended before the warden had seen any.
+    pub fn note_failure(&mut self) {
+        self.survey.may_have_interrupted |= self.held.openings;
+    }
+
     /// The run is about to make or write what lies at this path.
     pub fn note_write(&mut self, path: &Path) -> io::Result<()> {
         let folder = path.parent().and_then(|it| it.canonicalize().ok());

@@ -103,6 +103,9 @@ impl Watch<'_, '_> {
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
         self.check_memory(self.shared.used_bytes()?)?;
+        if !status.success() {
+            self.places.note_failure();
+        }
         // A lone process that ended well was not killed, which spares the costly count of kills.
         let is_whole =
             || !self.places.has_disk() && status.success() && family::was_alone(self.leader);

@@ -8,7 +8,7 @@ use rustix::process::{Signal, kill_process};
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
-use crate::refusals::NO_NAMESPACES;
+use crate::refusals::{NO_NAMESPACES, OPENS_UNSEEN};
 use crate::rig::{
     Rig, fails, is_given_up, is_named, kind, plain, play, processes_under, text, until,
 };
@@ -24,6 +24,12 @@ print(opened, ctypes.get_errno(), file=out)";
     let open = Rig::with(|_, settings| settings.sandbox = false);
     let output = text(open.run(&kind(&["python3", "-c", code]), &[]).await);
     assert_eq!(output, "-1 4\n", "this is no longer a known issue");
+}
+
+pub async fn a_try_counts_if_it_ignores_that_its_only_held_call_was_interrupted() {
+    let open = Rig::with(|_, settings| settings.sandbox = false);
+    let output = text(open.run(&kind(&["python3", "-c", OPENS_UNSEEN]), &[]).await);
+    assert_eq!(output, "False\n", "this is no longer a known issue");
 }
 
 pub async fn a_step_that_no_check_finds_is_paused_unseen() {

@@ -134,6 +134,20 @@ pub async fn interrupted(rig: &Rig) {
     }
 }
 
+/// It stops its warden, so that the signal is sure to come while its only call waits.
+pub const OPENS_UNSEEN: &str = "import ctypes, os, signal as s
+c, warden = ctypes.CDLL(None), os.getppid()
+s.signal(s.SIGALRM, lambda *_: 0); s.setitimer(0, 0.01, 0.01); os.kill(warden, s.SIGSTOP)
+while '(stopped)' not in open(f'/proc/{warden}/status').read(): pass
+is_open = c.open(b'/dev/null', os.O_WRONLY) > 0; os.kill(warden, s.SIGCONT); s.setitimer(0, 0)
+print(is_open)";
+
+pub async fn a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task() {
+    let rig = Rig::with(|_, settings| settings.sandbox = false);
+    let code = format!("{OPENS_UNSEEN}; assert is_open");
+    assert_eq!(text(rig.run(&kind(&["python3", "-c", &code]), &[]).await), "True\n");
+}
+
 pub async fn a_semaphore_is_not_charged_with_other_writes() {
     play("small-shm", SMALL_SHM);
 }

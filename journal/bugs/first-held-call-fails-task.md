@@ -1,0 +1,14 @@
+# A signal that ends a run's first held call fails a sound task
+
+**Found by** a model, when `no_call_is_held_in_the_try_that_counts_if_a_signal_could_interrupt_it` failed 7 times in 36 on a busy machine.
+
+**Cause.** Without namespaces or the sandbox, the warden learns that a try is at risk only from the calls that it sees. A call that a signal ends before that leaves no trace, and the program died of its first.
+
+**Fix.** A program that fails in a try whose openings are held up is tried again without that.
+
+**Test.** `a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task`, which failed before.
+
+**Cost.** On such nodes a program that fails is started twice in each run.
+
+**What is left.** A try counts if the program ignores that error and the warden sees none of its other calls. The run is unsure, so a wrong result takes the same race in two runs.
+`known_issues::a_try_counts_if_it_ignores_that_its_only_held_call_was_interrupted` shows it.
