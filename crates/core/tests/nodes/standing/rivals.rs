@@ -293,7 +293,9 @@ fn one_of_two_rivals_goes_on_though_each_was_accepted_and_stopped_the_other() {
     let backups = [2, 4].map(|node| (node, bench.hosts[node].disk.clone()));
     bench.put(0, "early", "early");
     regroup(&mut bench, &[&[0, 2, 4]]);
-    backups.into_iter().for_each(|(node, disk)| bench.restart(node, disk));
+    for (node, disk) in backups {
+        bench.restart(node, disk);
+    }
     bench.put(1, "early", "early");
     (0..16).for_each(|_| regroup(&mut bench, &[&[1, 2, 3, 4]]));
     let accepted = |it: &Bench, index| {
