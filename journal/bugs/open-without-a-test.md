@@ -12,5 +12,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | `nights-off` has 0.9 points fewer tasks on time than in 0.4.0. It was not traced | [Three seeds](../runs/targets-of-0.5.0.md#the-main-job) |
 | A wrong wall clock [sends datagrams](../decisions/letters-carriers.md) while nobody listens | Read |
 | The outlook is [too gloomy](lesser-faults-of-the-console.md) while a lost rover's leases run. It was not traced | Seen in the demo |
-| A [hung mount](hung-readable-holds-slot.md) deep inside `readable` holds the slot of a kind that keeps checkpoints | Read |
 | [Passes of under about 10 kB](short-pass-carries-no-letter.md) carry no data, and [a bundle's fragments](large-letters-never-cross-udp-agents.md) are not joined | Read |
