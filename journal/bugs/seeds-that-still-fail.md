@@ -80,3 +80,23 @@ Seed 3077100054 shows the same at d5aee4c0: all nine runs of a task are recorded
 
 The case names a `home`, destroys it, and submits the plan after the retirement. In 3002100289 those happen at 447,880 s, 449,090 s and 449,963 s. The node rightly refuses with "home: rover-4 is retired; name another node".
 The other two seeds give the same refusal. A case now expects it, if its scenario has retired that home by then.
+
+## Seeds that fail at d41eeb1d
+
+A model traced these in part. None is fixed, and none has a scripted test. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift.
+
+| Seed | What fails | Fault of |
+| --- | --- | --- |
+| 2300730354, 2000730291 | A recount finds all inputs of a task present, and the count does not | The check |
+| 2301730057 | A `verify` task gets no second run in four days | The product |
+| 2301960306 | An input does not cross a small lander in four days | Not settled |
+| 2301960166 | An accepted output that is sent on request does not count as saved | Not settled |
+| 3002730079 | Two terms are live after the calm, and one node of eleven differs from the rest | Not traced |
+| 3002730363 | Raw data is not saved in a group of three rovers and two relays | Not traced |
+
+- **2300730354.** Seen: the task is a gather of which every input is void. The count rightly says that it cannot run. `check_inputs` asks whether all its real inputs are here, which is true of an empty list.
+  Read: such a task is on the agenda only if another node has revived it, and this one has yet to hear why. The recount should ask for at least one real input of a gather. The check is unchanged.
+  Seed 2000730291 is put here for its message, and because one of its plans has a gather at that index.
+- **2301730057.** Seen: only rover-4 and rover-5 have slots, and two rovers without slots lie between them. The task is stranded, rover-4 has run it, and its token rests there at hop 19. Why rover-5 neither gets nor claims it was not found.
+- **2301960306.** Seen: the group is the chain rover-3, rover-1, lander-2, lander-3. Rover-3 holds the token, and lander-3 the frame of 40 MB. To the end, lander-3 offers it, and lander-2, whose disk has 685 MB, answers `NoRoom`. What fills that disk was not looked at.
+- **2301960166.** Seen: rover-4 and rover-1 made equal outputs, and rover-4's was accepted. Rot hit 30% of rover-4's datasets at 1,321,166 s, and it still reported both packs as saved after later restarts. A guess is that it has not noticed rot in them.

@@ -200,3 +200,55 @@ fn save_on_a_relay(others: Script, items: usize) {
 fn a_fleet_goes_on_after_refusing_a_plan_whose_home_is_retired() {
     Case::new(3_002_150_018).run().unwrap();
 }
+
+/// A rover holds a task's token and has put its frame, which both landers keep. Once a fault or
+/// `lose_frame` has taken that from the rover, the task's other input comes.
+fn runs_after(faults: &str, lose_frame: impl Fn(&mut Simulation, NodeId) -> Outcome) -> Outcome {
+    let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['frame', 'table']\n\
+        near = 'rover-1'\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '9d'";
+    let script = Script::new().rovers(1, "1 GB").nodes("lander", 2, "storage = '8 TB'\nslots = 0");
+    let mut world = script.submit("lander-1", task).with(faults).start();
+    let all @ [rover, lander, _] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.run_for(2 * HOUR)?;
+    world.put_now(rover, "frame", 40 * MB)?;
+    world.run_for(10 * MINUTE)?;
+    assert_eq!(holders(&world, "frame").len(), 3);
+
+    lose_frame(&mut world, rover)?;
+    world.run_for(10 * MINUTE)?;
+    world.put_now(lander, "table", MB)?;
+    assert!(world.wait_for(HOUR, |world| world.audit().was_accepted("t"))?, "the task still waits");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_rover_fetches_its_own_frame() -> Outcome {
+    runs_after("", |world, rover| {
+        world.inject(rover, FaultKind::Wipe { lasting: MINUTE });
+        Ok(())
+    })
+}
+
+#[test]
+fn a_restored_rover_fetches_its_own_frame() -> Outcome {
+    let fault =
+        "[[fault]]\nat = '131m'\nnode = 'rover-1'\nkind = 'rollback'\nfor = '1m'\nage = '1h'";
+    runs_after(fault, |_, _| Ok(()))
+}
+
+#[test]
+fn a_restarted_rover_fetches_a_frame_that_it_evicted() -> Outcome {
+    runs_after("", |world, rover| {
+        for round in 0..60 {
+            if !holders(world, "frame").contains(&rover) {
+                world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+                return Ok(());
+            }
+            world.run_for(if round == 0 { 0 } else { MINUTE })?;
+            put_many(world, rover, &format!("filler/{round}"), 30);
+        }
+        panic!("the frame was never evicted");
+    })
+}

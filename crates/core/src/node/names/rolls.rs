@@ -19,6 +19,7 @@ use crate::ledger::rolls::{Audience, Fingerprint, Roll};
 use crate::ledger::runs::Shared;
 use crate::ledger::{SeriesId, Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
+use crate::node::signals::Signal;
 use crate::node::storage::Place;
 use crate::pack::{Blob, Item, Manifest};
 use crate::plan::Plan;
@@ -63,6 +64,17 @@ impl<'a> Lookup<'a> {
         let bytes = Fingerprint::of_blob(blob);
         self.names.rolls.bindings(NameKey::of(name)).any(|(other, _)| !other.matches(bytes))
             || self.booked_rivals(name, bytes).next().is_some()
+    }
+
+    /// Whether raw data that is not on the shelf once was. The book has what this node deleted, and
+    /// rolls have what its disk lost. The name is spelt only if there is any such data.
+    pub fn was_put_here(self, name: impl FnOnce() -> String) -> bool {
+        if self.cx.book.is_empty() && self.names.rolls.bindings.is_empty() {
+            return false;
+        }
+        let name = name();
+        self.names.rolls.bindings(NameKey::of(&name)).any(|(_, node)| node == self.cx.me)
+            || !self.cx.book.raw(&name).is_empty()
     }
 
     /// The packs in the book that had other bytes than these under the name.
@@ -178,7 +190,14 @@ impl NamesMut<'_> {
             if self.names.rolls.bindings(key).any(|(other, _)| !other.matches(*bytes)) {
                 self.names.rolls.clashes.insert(name.clone());
             }
-            self.names.rolls.bindings.insert((key, *bytes, pack.start.node));
+            let is_news = self.names.rolls.bindings.insert((key, *bytes, pack.start.node));
+            if is_news && pack.start.node == self.cx.me && !self.storage.shelf().holds(key) {
+                for (plan, tasks, _) in self.plans.uses_of(name, None) {
+                    if self.work.agenda().within(plan, tasks.clone()).next().is_some() {
+                        self.cx.signal(Signal::DutiesStale(plan, tasks));
+                    }
+                }
+            }
             let booked = self.lookup().booked_rivals(name, *bytes);
             self.names.rolls.unreviewed.extend(booked);
             let copies = self

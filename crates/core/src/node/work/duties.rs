@@ -14,8 +14,9 @@ use super::findings::awaits_rating;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::node::access::WorkMut;
-use crate::node::plans::Inputs;
+use crate::node::plans::{Inputs, Known};
 use crate::node::signals::Signal;
+use crate::plan::Block;
 
 /// A token that has been handed on this often no longer goes to the site of its lead input, which
 /// may have sent it away for lack of room. The input is fetched instead.
@@ -123,6 +124,7 @@ impl WorkMut<'_> {
                         // A lead input that was here and has been evicted will not come unasked.
                         Inputs::NoLead => Some(match self.work.agenda.get(task) {
                             Some(duty) if duty.state != State::Waiting => State::Short,
+                            _ if self.was_lead_put_here(known, index, block) => State::Short,
                             _ => State::Waiting,
                         }),
                     };
@@ -171,6 +173,12 @@ impl WorkMut<'_> {
         for (tasks, site) in strays {
             self.cx.hand_off(plan, tasks, site);
         }
+    }
+
+    /// No site is named while a token is with its lead input's maker, and a start has no agenda to
+    /// tell it what has come and gone.
+    fn was_lead_put_here(&self, known: &Known, index: u32, block: &Block) -> bool {
+        self.lookup().was_put_here(|| known.plan.input(index, block.lead))
     }
 }
 
