@@ -97,6 +97,7 @@ A model traced these in part. None is fixed, and none has a scripted test. Seeds
 - **2300730354.** Seen: the task is a gather of which every input is void. The count rightly says that it cannot run. `check_inputs` asks whether all its real inputs are here, which is true of an empty list.
   Read: such a task is on the agenda only if another node has revived it, and this one has yet to hear why. The recount should ask for at least one real input of a gather. The check is unchanged.
   Seed 2000730291 is put here for its message, and because one of its plans has a gather at that index.
-- **2301730057.** Seen: only rover-4 and rover-5 have slots, and two rovers without slots lie between them. The task is stranded, rover-4 has run it, and its token rests there at hop 19. Why rover-5 neither gets nor claims it was not found.
+- **2301730057.** Seen: only rover-4 and rover-5 have slots, and two rovers without slots lie between them. The task is stranded, rover-4 has run it, and its token rests there at hop 19. Read: `next_host` hands on no token after 16 hops.
+  A likely fix, not tested, is to lift that limit for a holder that has given its result, since no host sends the token back to it.
 - **2301960306.** Seen: the group is the chain rover-3, rover-1, lander-2, lander-3. Rover-3 holds the token, and lander-3 the frame of 40 MB. To the end, lander-3 offers it, and lander-2, whose disk has 685 MB, answers `NoRoom`. What fills that disk was not looked at.
 - **2301960166.** Seen: rover-4 and rover-1 made equal outputs, and rover-4's was accepted. Rot hit 30% of rover-4's datasets at 1,321,166 s, and it still reported both packs as saved after later restarts. A guess is that it has not noticed rot in them.
