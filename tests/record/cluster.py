@@ -1,8 +1,6 @@
-"""Real nodes on free loopback ports behind relays, and a client for their HTTP API."""
+"""The record's fleet of real nodes, and what can befall them."""
 
 import contextlib
-import hashlib
-import http.client
 import itertools
 import json
 import os
@@ -10,22 +8,17 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
-import sys
 import time
 import tomllib
 from collections.abc import Iterable
 from datetime import datetime
 from pathlib import Path
-from typing import Any
-from urllib.parse import urlencode
 
 from aliases import Json, Pair
+from nodes import BASE, PLAIN_KINDS, Nodes
 from post import Post
 
-# Every program prints its task's name and the SHA-256 of each input, so that a result shows what it was built on.
-BASE = 'echo "$CORVID_TASK"; sha256sum /dev/null "$@" | cut -c1-64'
 HASHES = 'sha256sum "$@" | cut -c1-64'
 COIN = "$(( $(od -An -N1 -tu1 /dev/urandom) % 2 ))"
 FOLDER = (
@@ -47,13 +40,7 @@ done
 { cat "$c/complete-6/a"; echo; cat "$c/complete-6/b"; } > "$o\""""
 )
 KINDS = {
-    "det": BASE,
-    "slow": "sleep 1; " + BASE,
-    "big": BASE + "; echo pad; head -c 300000 /dev/zero",
-    "noise": "sleep 1; " + BASE + "; echo pad; od -An -N12 -tx1 /dev/urandom",
-    "coin": "sleep 1; " + BASE + "; echo pad; echo $(( $(od -An -N1 -tu1 /dev/urandom) % 2 ))",
-    "fail": "exit 7",
-    "flaky": "[ $(od -An -N1 -tu1 /dev/urandom) -lt 140 ] && exit 7; " + BASE,
+    **PLAIN_KINDS,
     "long": "sleep 3; " + BASE,
     "arg": 'sleep 0.3; echo "$CORVID_TASK"; echo "$0"; ' + HASHES,
     "multi": FOLDER,
@@ -74,23 +61,10 @@ WORDS = {
     "steps": ["{checkpoint}", "{output}"],
     "bundled": ["{bundle}/app/main.sh"],
 }
-NO_ANSWER = "no_answer"
 NEWCOMERS = ("rover-90", "lander-90")
 
 
-class Refused(Exception):
-    """A refusal's code and message. The code is NO_ANSWER if the outcome is unknown."""
-
-    def __init__(self, code: str, message: str = "") -> None:
-        super().__init__(code, message)
-        self.code, self.message = code, message
-
-
-def sha(data: bytes) -> str:
-    return hashlib.sha256(data).hexdigest()
-
-
-class Cluster:
+class Cluster(Nodes):
     def __init__(
         self,
         corvid: Path,
@@ -112,18 +86,8 @@ class Cluster:
         With `mounts`, each node's folder is a small file system of its own, which takes root.
         The kinds in `checked` have `checks_writes`, so that one run of them is enough.
         """
-        self.corvid, self.dir, self.nodes, self.names, self.scale = (
-            str(corvid),
-            Path(folder).resolve(),
-            nodes,
-            list(nodes),
-            scale,
-        )
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self._holders: list[socket.socket] = []
-        self._idle: dict[str, list[tuple[object, float, http.client.HTTPConnection]]] = {
-            name: [] for name in [*nodes, *NEWCOMERS]
-        }
+        super().__init__(corvid, Path(folder).resolve(), "nodes", rate, delay)
+        self.nodes, self.names, self.scale = nodes, list(nodes), scale
         self.silence, self.version = silence, 1
         self.asleep: set[str] = set()
         self.mounted: list[Path] = []
@@ -145,17 +109,6 @@ class Cluster:
         # A node's settings may name only nodes of its fleet file, so a newcomer does the calling.
         calls = [(a, b) for a, b in itertools.permutations(self.names, 2) if {a, b} in self.sessions]
         calls += [(b, a) for a, b in itertools.combinations(self.api, 2) if b in NEWCOMERS]
-        self._relay = subprocess.Popen(
-            [
-                sys.executable,
-                Path(__file__).with_name("relay.py"),
-                str(rate),
-                str(delay),
-            ],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
         self._routes = dict(
             zip(
                 calls,
@@ -167,7 +120,6 @@ class Cluster:
             [(a, b) for a, b in itertools.permutations(self.names, 2) if {a, b} in self.letters],
         )
         self._post.start()
-        self.credential: dict[str, str] = {}
         for name in self.names:
             self._install(name, mounts)
 
@@ -240,22 +192,6 @@ class Cluster:
             capture_output=True,
         )
 
-    def _port(self) -> int:
-        # Bound and never listening: the node can take the port, and nobody else is given it.
-        holder = socket.socket()
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind(("127.0.0.1", 0))
-        self._holders.append(holder)
-        return int(holder.getsockname()[1])
-
-    def _tell(self, value: Any) -> str:
-        assert self._relay.stdout
-        print(json.dumps(value), file=self._relay.stdin, flush=True)
-        return self._relay.stdout.readline()
-
-    def home(self, name: str) -> Path:
-        return self.dir / "nodes" / name
-
     # Faults
 
     def cut(self, pairs: Iterable[Pair], close: bool = True) -> None:
@@ -268,22 +204,7 @@ class Cluster:
         self._tell({"cut": [], "close": False, "most": most, "mute": mute})
 
     def start(self, *names: str) -> None:
-        names = tuple(name for name in names if name not in self.asleep and name not in self.processes)
-        for name in names:
-            with open(self.dir / f"{name}.log", "ab") as log:
-                self.processes[name] = subprocess.Popen(
-                    [self.corvid, "node", self.home(name)],
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                )
-        for name in names:
-            for _ in range(600):
-                try:
-                    self.get(name, "health")
-                    break
-                except Refused:
-                    time.sleep(0.05)
+        super().start(*(name for name in names if name not in self.asleep and name not in self.processes))
 
     def kill(self, *names: str, how: signal.Signals = signal.SIGKILL) -> list[str]:
         """Gives those that had ended by themselves."""
@@ -379,85 +300,3 @@ class Cluster:
         self._post.join()
         for path in self.mounted:
             subprocess.run(["umount", "--lazy", path], check=False)
-
-    # The API
-
-    def send(
-        self,
-        node: str,
-        method: str,
-        path: str,
-        body: Any = None,
-        timeout: float = 20,
-        **query: Any,
-    ) -> tuple[bytes, http.client.HTTPMessage]:
-        query = {
-            key: str(value).lower() if isinstance(value, bool) else value
-            for key, value in query.items()
-            if value is not None
-        }
-        process = self.processes.get(node)
-        connection = None
-        while connection is None:
-            try:
-                owner, since, connection = self._idle[node].pop()
-                if owner is not process or time.time() - since > 2:
-                    connection.close()
-                    connection = None
-            except IndexError:
-                connection = http.client.HTTPConnection("127.0.0.1", self.api[node], timeout=timeout)
-        try:
-            headers = {
-                "Authorization": f"Bearer {self.credential[node]}",
-                "Content-Type": "application/json",
-            }
-            connection.request(method, f"/v1/{path}?{urlencode(query)}", body, headers)
-            response = connection.getresponse()
-            answer = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            raise Refused(NO_ANSWER, repr(error)) from None
-        self._idle[node].append((process, time.time(), connection))
-        if response.status != 200:
-            raise Refused(**json.loads(answer))
-        return answer, response.headers
-
-    def get(self, node: str, path: str, **query: Any) -> Any:
-        return json.loads(self.send(node, "GET", path, **query)[0])
-
-    def post(self, node: str, path: str, body: Any = None, **query: Any) -> Any:
-        return json.loads(
-            self.send(
-                node,
-                "POST",
-                path,
-                None if body is None else json.dumps(body).encode(),
-                **query,
-            )[0]
-        )
-
-    def put(self, node: str, name: str, data: bytes, **query: Any) -> Any:
-        return json.loads(self.send(node, "PUT", "data", data, name=name, **query)[0])
-
-    def submit(self, node: str, plan: Json) -> Any:
-        return self.post(node, "plans", plan, file="plan.json")
-
-    def rows(self, node: str, path: str, limit: int = 5000, **query: Any) -> list[Json]:
-        rows = []
-        while True:
-            page = self.get(node, path, limit=limit, **query)["answer"]
-            rows += page["rows"]
-            if page.get("next") is None:
-                return rows
-            query["after"] = page["next"]
-
-    def read(self, node: str, names: list[str], **options: Any) -> dict[str, tuple[Json, bytes]]:
-        """Gives each name's header and bytes."""
-        batch = self.send(node, "POST", "data/read", json.dumps({"names": names, **options}).encode())[0]
-        at, frames = 0, {}
-        for name in names:
-            start = batch.index(b"\n", at) + 1
-            size, header = batch[at:start].split(b" ", 1)
-            at = start + int(size)
-            frames[name] = json.loads(header), batch[start:at]
-        return frames

@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from aliases import Action, Json
-from cluster import NEWCOMERS, NO_ANSWER, Cluster, Refused, sha
+from cluster import NEWCOMERS, Cluster
+from nodes import NO_ANSWER, Refused, sha
 
 STORIES = {
     "chain": 5,

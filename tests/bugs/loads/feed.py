@@ -1,23 +1,39 @@
 #!/usr/bin/env python3
-"""SEED FAULTS: the feed on a small home and a small deliver node."""
+"""SEED FAULTS [SCALE [STORAGE]]: the feed on a small home and a small deliver node, or on an Earth with that storage."""
 
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 import sys, time, random, threading, collections, subprocess
-import lib, operator_lib as op
+import lib, letters_kit as lk, operator_lib as op
 from clients_lib import call, raw
 
 seed = int(sys.argv[1])
 F = sys.argv[2].split(",")
 R = random.Random(seed)
 SC = int(sys.argv[3]) if sys.argv[3:] else 200
-K = '[kind.k]\ncommand=["./mk","{args}"]\nchecks_writes=true\n'
-N = ["lander-1", "lander-2", "rover-1", "rover-2", "rover-3"]
-SM = {"rover-1": "40 MB", "rover-2": "40 MB"}
-s = op.Site(op.fleet_file(*(op.node(n, storage=SM.get(n, "1 GB"), slots=2) for n in N), lib.SYNTHETIC), time_scale=SC)
-s.start()
+
+
+def fate(d):
+    x = random.random()
+    return [] if x < 0.05 else [0.3, random.random() * 4] if x < 0.15 else [0.3 + random.random() * 0.2]
+
+
+# The first of the nodes that must be told takes the plan.
+if sys.argv[4:]:
+    N, TOLD, KILLED = lk.MARS + ["orbiter", "earth"], ["earth"], ["lander-1", "orbiter", "rover-3"]
+    HEAD, DELIVER = ('home="lander-1"\n', ["earth"]) if seed % 2 else ("", [])
+    s = lk.mission(lk.mission_file(storage={"earth": sys.argv[4]}), time_scale=SC)
+    s.boot()
+    for w in s.ways.values():
+        w.fate = fate
+else:
+    N = ["lander-1", "lander-2", "rover-1", "rover-2", "rover-3"]
+    TOLD, KILLED, HEAD, DELIVER = ["rover-1", "rover-2"], ["lander-1", "lander-2", "rover-3"], "", ["rover-2"]
+    nodes = (op.node(n, storage="40 MB" if n in TOLD else "1 GB", slots=2) for n in N)
+    s = op.Site(op.fleet_file(*nodes, lib.SYNTHETIC), time_scale=SC)
+    s.start()
 t0 = time.time()
 
 
@@ -86,16 +102,17 @@ for n in N:
     threading.Thread(target=reader, args=(n,), daemon=True).start()
 A = 40
 s.submit(
-    "rover-1",
+    TOLD[0],
     lib.plan(
         "p",
+        HEAD,
         lib.tasks(
             "a/{i}",
             f"{R.choice([20, 200])}s",
             "1 sol",
             R.choice(["1 MB", "1500 kB"]),
             each={"i": f"1..{A}"},
-            deliver=["rover-2"],
+            deliver=DELIVER,
             verify=R.random() < 0.3,
         ),
         lib.tasks(
@@ -105,16 +122,16 @@ s.submit(
             R.choice(["2 kB", "500 kB"]),
             each={"i": f"1..{A}"},
             inputs=["a/{i}"],
-            deliver=["rover-2"],
+            deliver=DELIVER,
             priority=R.choice([3, 5, 8]),
         ),
     ),
 )
 names = {f"{x}/{i}" for x in "ab" for i in range(1, A + 1)}
-want = {"rover-1", "rover-2"}
+want = set(TOLD)
 fol = (
     subprocess.Popen(
-        [lib.CORVID, "get", "--plan", "p", "--follow", "-o", str(s.dir / "out"), "--node", str(s.home("rover-1"))],
+        [lib.CORVID, "get", "--plan", "p", "--follow", "-o", str(s.dir / "out"), "--node", str(s.home(TOLD[0]))],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -131,23 +148,23 @@ while time.time() < t0 + 25:
         time.sleep(R.random() * 5)
         s.heal()
     if f == "kill":
-        n = R.choice(["lander-1", "lander-2", "rover-3"])
+        n = R.choice(KILLED)
         s.kill(n)
         time.sleep(R.random() * 2)
         s.start(n, linked=False)
     if f == "killhome":
-        n = R.choice(["rover-1", "rover-2"])
+        n = R.choice(TOLD)
         s.kill(n)
         time.sleep(R.random() * 2)
         s.start(n, linked=False)
     if f == "get":
-        n = R.choice(["rover-1", "rover-2"])
+        n = R.choice(TOLD)
         s.cli(n, "get", R.choice(sorted(names)), "--timeout", "1s")
     if f == "fetch":
-        n = R.choice(["rover-1", "rover-2"])
+        n = R.choice(TOLD)
         call(s, n, "POST", "data/fetch", body={"names": R.sample(sorted(names), 5)})
     if f == "pin":
-        n = R.choice(["rover-1", "rover-2"])
+        n = R.choice(TOLD)
         x = R.choice(sorted(names))
         s.cli(n, "pin", x)
         time.sleep(R.random())
@@ -160,7 +177,7 @@ while time.time() < t0 + 25:
         s.start(n, linked=False)
         say("wiped", n)
     if f == "long":
-        n = R.choice(["rover-1", "rover-2"])
+        n = R.choice(TOLD)
         s.cut(n)
         say("cut", n, len(told[n]))
         time.sleep(60 * 3600 / SC)
