@@ -9,3 +9,4 @@ A tester that is a model found it on real nodes, with [this script](../../tests/
 **Test.** `letters_fit_their_carrier`, and the size check in `letters_pass_as_bundles_also_after_the_agent_has_forgotten_all`.
 
 **Cost and limits.** A fast route makes up to 17 times as many bundles. Fragments are still not put together, and the scope and clock readings in a bulletin are not cut to fit.
+`a_bundle_that_an_agent_has_cut_in_two_is_one_letter` is expected to fail.

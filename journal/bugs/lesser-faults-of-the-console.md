@@ -11,4 +11,4 @@ The test of the first two gives the page a fixed outlook, since a real one moves
 | An edition's download broke its extension | The tag follows the whole name | The file's name has the tag before the extension |
 
 **Left open.** The estimate itself is still too gloomy there. Sampled once a second through one demo, it said "181 of 241 tasks on time (between 181 and 187)"
-while the lost rover's leases ran, and all 241 were on time. That was not traced.
+while the lost rover's leases ran, and all 241 were on time. That has [its own page](outlook-gives-up-on-lost-rover.md).

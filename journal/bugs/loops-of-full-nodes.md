@@ -29,4 +29,4 @@ Beside a partial pack of 160 MB on a disk of 200 MB, 5 of 20 results came home i
 
 ## Seen and not traced
 
-In seed 3002000149, while the way to the landers was full, rovers that all had a pack passed its token round every ten minutes or so. Its number reached 467 in 65 hours. That run was made before these fixes.
+In seed 3002000149, while the way to the landers was full, rovers that all had a pack passed its token round every ten minutes or so. Its number reached 467 in 65 hours. It [still happens](copy-tokens-go-round.md).

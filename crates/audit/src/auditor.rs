@@ -23,7 +23,7 @@ use crate::checks::lease::{Grant, LeaseCheck};
 use crate::checks::raw::RawCheck;
 use crate::checks::saved::SavedCheck;
 use crate::copies::{Copies, PackCopies};
-use crate::evidence::{Answer, Evidence};
+use crate::evidence::{Answer, Evidence, Hold};
 use crate::failures::Failures;
 use crate::findings::{Findings, Promise};
 use crate::homes::Homes;
@@ -146,7 +146,12 @@ impl Auditor {
                 self.tasks.submitted(at, node, submission, plan);
                 self.replay_early_mints();
             }
-            Evidence::Derived { plan, bytes } => self.derived(at, node, plan, &bytes),
+            Evidence::Derived { plan, bytes, heard } => {
+                self.derived(at, node, plan, &bytes);
+                if let Some(place) = self.tasks.plan(plan) {
+                    self.holds.give(node, at..at, Hold::Plan(place), heard);
+                }
+            }
             Evidence::Foresaw { submission, foreseen } => {
                 _ = self.outlooks.insert(submission, foreseen)
             }

@@ -34,8 +34,8 @@ pub enum Evidence {
     Refused,
     /// The node took the scenario's submission with this index.
     Submitted { submission: usize, plan: PlanId },
-    /// The node made an edition or a revision, which has these bytes.
-    Derived { plan: PlanId, bytes: Vec<u8> },
+    /// The node made an edition or a revision, which has these bytes. `heard` is as in [`Self::Held`].
+    Derived { plan: PlanId, bytes: Vec<u8>, heard: Option<Vec<String>> },
     /// The node is about to be asked for one of the scenario's releases.
     ReleaseAsked(Vec<String>),
     /// It has answered the releases that it was asked for.

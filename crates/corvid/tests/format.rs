@@ -428,6 +428,14 @@ async fn a_divided_fleet_of_release_0_4_0_keeps_its_pins_releases_seals_and_orde
     }
     let home = &clients[0];
     put_frames(home, 3..=8).await;
+    // Only `lander-4` had not heard of the unpin, so it alone may take time.
+    let has_heard = async || {
+        for client in &clients[..3] {
+            assert!(!is_pinned(client, "old/lifted").await, "the pin is back");
+        }
+        !is_pinned(&clients[3], "old/lifted").await
+    };
+    assert!(comes_true(has_heard).await);
     for client in &clients {
         await_counts(client, "open", |counts| (counts.accepted, counts.cancelled) == (5, 3)).await;
         await_counts(client, "sol-0", |counts| counts.cancelled == 0).await;
@@ -438,8 +446,7 @@ async fn a_divided_fleet_of_release_0_4_0_keeps_its_pins_releases_seals_and_orde
         for name in ["old/pinned", "old/again", "set/1"] {
             assert!(is_pinned(client, name).await, "{name}");
         }
-        // `lander-4` had not heard of the unpin.
-        assert!(comes_true(async || !is_pinned(client, "old/lifted").await).await);
+        assert!(!is_pinned(client, "old/lifted").await);
         assert!(!is_pinned(client, "old/free").await);
     }
     for name in ["old/pinned", "old/again", "set/1", "set/2"] {
@@ -516,6 +523,7 @@ async fn a_used_fleet_of_release_0_5_0_keeps_its_orders_revisions_pins_seals_and
     restore_stores(nodes, &kept);
     let keys = nodes[0].dir().join(&nodes[0].settings().keys);
     std::fs::remove_file(keys.join("sent.anchor")).unwrap();
+    // That release writes the same entries to all three files.
     for list in ["sent", "sent.copy"] {
         std::fs::copy(kept.join("lander-1/sent.copy"), keys.join(list)).unwrap();
     }

@@ -97,7 +97,7 @@ impl Simulation {
             auditor.expect_releases(&released_by(&whim.command));
         }
         let mut simulation = Self {
-            world: World::start(Arc::new(Setting { scenario, options }), whims),
+            world: World::start(Arc::new(Setting::new(scenario, options, whims)), whims),
             observer: Observer {
                 auditor,
                 replacements: Replacements::default(),

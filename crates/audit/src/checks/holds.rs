@@ -1,5 +1,6 @@
 //! A release takes neither a keeper's copy nor the last one of what a pin, plan or retry holds.
 //!
+//! Editions and revisions are plans too.
 //! A hold counts if its node had not heard of the release when it took it. A keeper that lacks room
 //! cannot wait for word of such a hold, and is excused.
 
@@ -194,7 +195,7 @@ impl Auditor {
 
     fn lost_inputs(&self) -> Vec<String> {
         let (mut broken, skippable) = (Vec::new(), self.skippable_tasks());
-        for task in self.tasks.all().filter(|&task| !skippable[task]) {
+        for task in self.tasks.with_derived().filter(|&task| !skippable[task]) {
             // A repeat that was never made holds nothing once its period is over.
             let accepted_at = self.progress.journeys[task].accepted_at;
             let is_dated = accepted_at.is_some() || self.accepted.accepted(task).is_none();
@@ -221,7 +222,7 @@ impl Auditor {
         if self.tasks.seals.is_empty() {
             return skippable;
         }
-        self.tasks.in_dependency_order(|task, inputs| {
+        self.tasks.with_all_behind(self.tasks.with_derived(), |task, inputs| {
             let plan = &self.tasks.plans[task.plan].plan;
             let mut voids = inputs.iter().zip(0..).map(|(input, position)| match *input {
                 Source::Raw(raw) => {

@@ -67,6 +67,22 @@ fn a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols() {
     assert!(bench.accepted.len() <= 1, "repeats run early");
 }
 
+/// A known issue. The node cannot tell this from a stop of three sols.
+#[test]
+#[should_panic(expected = "repeats run late")]
+fn a_fast_clock_makes_no_repeat_late() {
+    let accepted_with = |error| {
+        let mut bench = on_sol_20();
+        restart_with_error(&mut bench, error);
+        bench.submit(0, &standing(&bench, SOL, &[]));
+        bench.link_all();
+        (0..2).for_each(|_| run_for(&mut bench, SOL + HOUR));
+        bench.accepted.len()
+    };
+    assert_eq!(accepted_with(0), 3);
+    assert!(accepted_with(WRONG[1]) >= 3, "repeats run late");
+}
+
 #[test]
 fn a_right_clock_dates_one_alone_after_any_stop() {
     for stop in [MINUTE, 3 * SOL] {
@@ -160,4 +176,22 @@ fn a_fetch_outlasts_a_restart_whichever_start_had_the_wrong_clock() {
         let has_come = bench.run_until(|bench| bench.hosts[4].node.locate("frame").is_some());
         assert!(has_come, "with errors of {before} ms and then {after} ms");
     }
+}
+
+/// A known issue. Carriers look this time up in the forecast, so datagrams leave while nobody listens.
+#[test]
+#[should_panic(expected = "passes are missed")]
+fn a_node_that_hears_nobody_keeps_the_time_of_its_passes() {
+    let error_after = |is_linked| {
+        let mut bench = on_sol_20();
+        restart_with_error(&mut bench, 3 * HOUR as i64);
+        if is_linked {
+            bench.link_all();
+        }
+        run_for(&mut bench, HOUR);
+        let [its, others] = [0, 1].map(|it| bench.hosts[it].node.inspect(0).mission_time());
+        its.abs_diff(others)
+    };
+    assert!(error_after(true) < HOUR);
+    assert!(error_after(false) < HOUR, "passes are missed");
 }

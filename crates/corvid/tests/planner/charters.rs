@@ -1,6 +1,7 @@
 //! A signed fleet file spreads, and takes effect on nodes that nobody touches.
 
 mod bundles;
+mod parts;
 mod revoking;
 mod rollouts;
 mod vouching;

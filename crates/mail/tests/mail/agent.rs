@@ -9,8 +9,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use corvid_mail::{Agent, Carriers, MAX_LETTER_BYTES, Way};
 use hardy_bpv7::builder::Builder;
-use hardy_bpv7::bundle::ParsedBundle;
+use hardy_bpv7::bundle::{FragmentInfo, ParsedBundle};
 use hardy_bpv7::creation_timestamp::CreationTimestamp;
+use hardy_bpv7::editor::{Chunk, Editor};
 
 use crate::carriers::{config, post, soon, until};
 use crate::{EARTH, Fleet, MARS};
@@ -84,4 +85,26 @@ async fn letters_pass_as_bundles_also_after_the_agent_has_forgotten_all() {
     }
     *queue.lock().unwrap() = Some([vec![0; 20 * MAX_LETTER_BYTES].into()].into());
     assert!(soon(earth.arrivals.recv()).await.unwrap().len() < 2 * MAX_LETTER_BYTES);
+}
+
+/// A known issue. Each half is taken for a letter.
+#[tokio::test]
+#[should_panic(expected = "the fragments are not joined")]
+async fn a_bundle_that_an_agent_has_cut_in_two_is_one_letter() {
+    let letter = b"a letter";
+    let [from, to] = ["ipn:2.7", "ipn:1.7"];
+    let created = CreationTimestamp::now();
+    let fragments = [0, 4].map(|offset| {
+        let builder = Builder::new(from.parse().unwrap(), to.parse().unwrap());
+        let half = &letter[offset..offset + 4];
+        let (bundle, bytes) = builder.with_payload(half.into()).build(created.clone()).unwrap();
+        let place = FragmentInfo { offset: offset as u64, total_adu_length: letter.len() as u64 };
+        let editor = Editor::new(&bundle, &bytes).with_fragment_info(Some(place)).ok().unwrap();
+        Bytes::from(Chunk::flatten(editor.rebuild().unwrap(), &bytes))
+    });
+    let queue = Queue::new(Mutex::new(Some(fragments.into())));
+    let mut earth = carriers_through(axum::Router::new().fallback(answer).with_state(queue)).await;
+    let arrival = soon(earth.arrivals.recv()).await.unwrap();
+    assert!(letter.starts_with(&arrival), "the first fragment cannot be read");
+    assert_eq!(arrival, letter, "the fragments are not joined");
 }

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_core::fleet::Forecast;
-use corvid_core::fleet::WITNESSES;
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::ledger::decrees::FileKind;
@@ -209,10 +208,7 @@ impl Planners<'_> {
                 else {
                     return;
                 };
-                // Two of three witnesses refuse new plans until the third's disk is vouched gone.
-                let strands_a_plan = self.scenario.fleet.nodes.len() < WITNESSES
-                    && self.scenario.submissions.iter().any(|it| it.handed_in >= self.storm.start);
-                match self.dice.pick(&[false, true]) || strands_a_plan {
+                match self.dice.pick(&[false, true]) {
                     true => Command::RetireDestroyed(fault.node),
                     false => Command::Retire(fault.node),
                 }

@@ -1,16 +1,17 @@
 //! Instruments and planners.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use corvid_audit::evidence::{Evidence, Hold};
+use corvid_core::fleet::WITNESSES;
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_formats::scenario::{Ask, RawItem, Scenario};
 
-use super::{Happening, World};
+use super::{Happening, Setting, World};
+use crate::Options;
 use crate::agenda::micros;
 use crate::bytes::{answer, blob};
 use corvid_core::time::{MINUTE, Millis};
@@ -26,8 +27,6 @@ pub struct Request {
     pub submission: Option<usize>,
     /// It is a [`Whim`], which is given up on at this time.
     whim_until: Option<Millis>,
-    /// Every prefix and name that is ever released.
-    pub releases: Option<Arc<[String]>>,
 }
 
 /// A command that is not the scenario's, and that its node may refuse.
@@ -57,6 +56,18 @@ pub fn released_by(command: &Command) -> Vec<String> {
     match command {
         Command::Release { prefixes, names } => [&prefixes[..], names].concat(),
         _ => Vec::new(),
+    }
+}
+
+impl Setting {
+    pub fn new(scenario: Scenario, options: Options, whims: &[Whim]) -> Self {
+        let planned = scenario.requests.iter().flat_map(|it| match &it.ask {
+            Ask::Release { prefixes } => prefixes.clone(),
+            _ => Vec::new(),
+        });
+        let all = planned.chain(whims.iter().flat_map(|it| released_by(&it.command)));
+        let releases = options.thorough.then(|| all.collect());
+        Self { scenario, options, releases }
     }
 }
 
@@ -90,7 +101,7 @@ impl Request {
             ),
             Ask::Retire(lost) => (Command::RetireDestroyed(lost), None),
         };
-        Self { command, submission, whim_until: None, releases: None }
+        Self { command, submission, whim_until: None }
     }
 }
 
@@ -160,14 +171,10 @@ impl World {
         }
         for Whim { during, node, command, submission } in whims.iter().cloned() {
             let whim_until = Some(during.end);
-            let request = Request { command, submission, whim_until, releases: None };
+            let request = Request { command, submission, whim_until };
             requests.push((during.start, node, request));
         }
-        // A large scenario has too many to ask a node about each.
-        let all = requests.iter().flat_map(|(.., request)| released_by(&request.command));
-        let releases = self.setting.options.thorough.then(|| Arc::from_iter(all));
         for (at, node, request) in requests {
-            let request = Request { releases: releases.clone(), ..request };
             self.schedule(micros(at), Happening::Request(node, Box::new(request)));
         }
     }
@@ -177,6 +184,14 @@ impl World {
         let mut past = self.setting.scenario.requests.iter().take_while(|it| it.at <= self.now());
         self.setting.options.may_name_retired_homes
             && past.any(|it| matches!(it.ask, Ask::Retire(lost) if def.home() == Some(lost)))
+    }
+
+    /// Two of three witnesses refuse new plans until the third's disk is vouched gone. This gives that third.
+    fn unvouched_witness(&self, id: NodeId) -> Option<NodeId> {
+        let (fleet, ledger) = (&self.setting.scenario.fleet, self.node(id)?.ledger());
+        let are_few = fleet.ids().filter(|&it| !fleet.is_relay(it)).count() < WITNESSES;
+        let mut retired = ledger.retired().map(|(lost, _)| lost);
+        retired.find(|&lost| are_few && !fleet.is_relay(lost) && !ledger.is_destroyed(lost))
     }
 
     pub(super) fn request(&mut self, id: NodeId, mut request: Request) {
@@ -234,6 +249,12 @@ impl World {
                 return;
             }
             (Err(refusal), None) => {
+                if refusal.to_string().contains("first witnesses are retired")
+                    && let Some(lost) = self.unvouched_witness(id)
+                    && self.command(id, Command::RetireDestroyed(lost)).is_ok()
+                {
+                    return self.request(id, request);
+                }
                 return self.breach(id, format!("refused the scenario: {refusal}"));
             }
         }

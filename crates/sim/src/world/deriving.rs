@@ -27,8 +27,8 @@ impl World {
         if let Some(made) =
             made.filter(|it| it.def().edition().is_some() || it.def().revision().is_some())
         {
-            let bytes = made.to_bytes();
-            self.observe(id, Evidence::Derived { plan, bytes });
+            let (bytes, heard) = (made.to_bytes(), self.releases_known_to(id));
+            self.observe(id, Evidence::Derived { plan, bytes, heard });
         }
     }
 }

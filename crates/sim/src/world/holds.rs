@@ -29,7 +29,7 @@ impl World {
             }
             _ => return Vec::new(),
         };
-        let heard = self.releases_known_to(id, request);
+        let heard = self.releases_known_to(id);
         evidence.extend(holds.into_iter().map(|hold| Evidence::Held {
             hold,
             asked,
@@ -49,17 +49,9 @@ impl World {
         }
     }
 
-    fn releases_known_to(&self, id: NodeId, request: &Request) -> Option<Vec<String>> {
-        let inspector = self.node(id)?.inspect(0);
-        Some(
-            request
-                .releases
-                .as_ref()?
-                .iter()
-                .filter(|it| inspector.is_released(it))
-                .cloned()
-                .collect(),
-        )
+    pub(super) fn releases_known_to(&self, id: NodeId) -> Option<Vec<String>> {
+        let (inspector, all) = (self.node(id)?.inspect(0), self.setting.releases.as_ref()?);
+        Some(all.iter().filter(|it| inspector.is_released(it)).cloned().collect())
     }
 
     /// The holds that the command may end.

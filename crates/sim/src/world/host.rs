@@ -86,7 +86,11 @@ impl Tally {
 }
 
 impl Host {
-    pub(super) fn new(id: NodeId, Setting { scenario, options }: &Setting, rng: SmallRng) -> Self {
+    pub(super) fn new(
+        id: NodeId,
+        Setting { scenario, options, .. }: &Setting,
+        rng: SmallRng,
+    ) -> Self {
         let spec = scenario.fleet.node(id);
         Self {
             id,

@@ -54,6 +54,8 @@ const POLLS_A_RECOUNT: u64 = 32;
 pub struct Setting {
     pub scenario: Scenario,
     pub options: Options,
+    /// Every prefix and name that is ever released. A large scenario has too many to ask a node about each.
+    pub releases: Option<Vec<String>>,
 }
 
 /// The whole fleet, or a part that is out of touch with the rest for as long as it is played.

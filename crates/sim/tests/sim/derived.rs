@@ -1,14 +1,15 @@
 //! Editions and revisions while a rover is cut off, and what the audit makes of them.
 
 use corvid_audit::Auditor;
-use corvid_audit::evidence::Evidence;
+use corvid_audit::evidence::{Evidence, Totals};
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Notice, Order};
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::swarm::{Case, REACTING_SEEDS};
+use corvid_sim::swarm::REACTING_SEEDS;
 use corvid_sim::{Options, Script, Simulation, Whim};
 
+use crate::swarm::quickest;
 use crate::{FAST, Outcome, audited};
 
 const ALL: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
@@ -152,12 +153,42 @@ fn the_audit_objects_to_an_edition_of_results_that_nobody_accepted() -> Outcome 
     Ok(())
 }
 
+/// The evidence is that of a true run, and then of a release that takes an input.
+#[test]
+fn the_audit_objects_if_a_release_takes_what_an_edition_or_a_revision_reads() -> Outcome {
+    for is_edition in [true, false] {
+        let mut world = basin()?;
+        world.run_until(HOUR)?;
+        if is_edition {
+            world.make_edition(HOME, world.plan_id(0).unwrap(), 3..4)?;
+            world.run_for(SECOND)?;
+        } else {
+            revise_map(&mut world)?;
+        }
+        let (mut auditor, now) =
+            (Auditor::new(world.scenario(), Box::new(|_| None), 0), world.now());
+        let released = vec!["hazard/".to_owned()];
+        auditor.expect_releases(&released);
+        for (at, node, evidence) in world.take_evidence() {
+            auditor.observe(at, node, evidence);
+        }
+        auditor.observe(now, HOME, Evidence::ReleaseAsked(released));
+        auditor.observe(now, HOME, Evidence::ReleaseAnswered);
+        for pack in world.audit().packs_of("hazard/2") {
+            for &node in world.audit().holders(pack) {
+                auditor.observe(now, node, Evidence::Dropped(pack));
+            }
+        }
+        let found = auditor.finish(Totals::default()).first_violations;
+        assert!(found.iter().any(|it| it.contains("the task map@")), "{is_edition}: {found:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn the_swarm_has_editions_and_revisions_accepted() {
     let mut unseen = vec!["@e", "@r"];
-    let mut cases = Vec::from_iter(REACTING_SEEDS.take(40).map(Case::new));
-    cases.sort_by_key(Case::effort);
-    for case in cases {
+    for case in quickest(REACTING_SEEDS) {
         let plans = case.run().unwrap().by_plan;
         unseen.retain(|tag| {
             !plans.iter().any(|(name, it)| name.contains(tag) && it.tally.accepted > 0)

@@ -6,6 +6,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Outlook;
 use corvid_core::policy::Limit;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
@@ -161,4 +162,31 @@ fn a_rover_behind_another_lander_is_relayed_until_it_falls_silent() -> Outcome {
 fn tasks_that_only_one_node_can_run_have_only_its_slots() {
     let all = outlook(&fleet(&block("t", 400, "nodes = ['rover-2']"))).all;
     assert!((95.0..120.0).contains(&all.on_time) && all.losses[&Limit::Slots] > 270.0, "{all:?}");
+}
+
+/// A known issue. The frames are saved, and the others claim the work in time.
+#[test]
+#[should_panic(expected = "too gloomy")]
+fn the_work_of_a_lost_rover_is_expected_while_its_leases_run() {
+    let step = |name, input: &str| {
+        let keys =
+            format!("each = {{ i = '1..40' }}\nnear = 'rover-4'\ninputs = ['{input}/{{i}}']");
+        block(name, 40, &keys).replace("{1..40}", "{i}").replace("60s", "20s")
+    };
+    let plan = step("t", "raw/rover-4") + &step("u", "t");
+    let mut world = Script::new().rovers(4, "1 GB").landers(3).submit("lander-1", &plan).start();
+    let [lost, home] = world.ids(["rover-4", "lander-1"]);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(2 * MINUTE).unwrap();
+    (1..=40).for_each(|i| world.put_now(lost, &format!("raw/rover-4/{i}"), 100_000).unwrap());
+    world.run_for(MINUTE).unwrap();
+    world.inject(lost, FaultKind::Destroy);
+    let mut least = f64::MAX;
+    while world.now() < 2 * HOUR {
+        world.run_for(2 * MINUTE).unwrap();
+        let outlook = world.node(home).unwrap().inspect(0).outlook(world.plan_id(0).unwrap());
+        least = least.min(outlook.unwrap().all.high);
+    }
+    assert_eq!(audited(world).on_time, 80);
+    assert!(least > 72.0, "too gloomy: at most {least:.0} of 80");
 }

@@ -165,12 +165,24 @@ fn a_cut_of_any_length_puts_no_work_off() -> Outcome {
 
 #[test]
 fn neither_do_landers_that_are_full() -> Outcome {
+    work_goes_on_beside_full_landers(Script::new().silence("12h"), 40)
+}
+
+#[test]
+fn nor_do_they_after_six_days() -> Outcome {
+    work_goes_on_beside_full_landers(Script::new(), 75)
+}
+
+/// The rovers have no room for frames from round 40 on.
+fn work_goes_on_beside_full_landers(script: Script, rounds: u32) -> Outcome {
     let plan = tasks("mesh", "38..38", "nodes = ['rover-1', 'rover-2']");
-    let script = Script::new().silence("12h").nodes("lander", 2, "storage = '300 MB'\nslots = 0");
+    let script = script.nodes("lander", 2, "storage = '300 MB'\nslots = 0");
     let mut team = Team::beside(script.submit("lander-1", &plan));
-    team.play(40, [40, 40])?;
-    assert_eq!(team.report(team.rovers[0]).runway, None);
-    assert!(team.world.audit().was_saved("mesh/38/0/0"));
+    for round in 0..rounds {
+        team.play(1, [40, 40])?;
+        assert_eq!(team.report(team.rovers[0]).runway, None, "in round {round}");
+        assert!(round < 39 || team.world.audit().was_saved("mesh/38/0/0"));
+    }
     audited(team.world);
     Ok(())
 }

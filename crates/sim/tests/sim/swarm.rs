@@ -3,10 +3,16 @@ use std::ops::{RangeBounds, RangeInclusive};
 #[cfg(debug_assertions)]
 use std::path::Path;
 
+use corvid_core::io::Command;
+use corvid_core::time::HOUR;
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::Script;
 use corvid_sim::swarm::{
     Case, DEFAULT_SCRUB_FROM, FIRST_GATED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED,
     FIRST_WIDE_SEED, REACTING_SEEDS, Verb, replay_command,
 };
+
+use crate::{FAST, Outcome, audited};
 
 /// Each test takes five seeds, so that a test runner can spread them over its cores.
 macro_rules! fives {
@@ -49,6 +55,33 @@ fives! {
         gated_000 0;
     FIRST_SLEEPY_SEED =>
         sleepy_000 0 sleepy_005 5 sleepy_010 10;
+}
+
+/// Seeds 9 and 10 are too slow for a test, even alone.
+mod slow_reacting {
+    fn check(first: u64, last: u64) {
+        super::check(super::REACTING_SEEDS.start + first..=super::REACTING_SEEDS.start + last);
+    }
+
+    #[test]
+    fn seeds_005_to_007() {
+        check(5, 7);
+    }
+
+    #[test]
+    fn seed_008() {
+        check(8, 8);
+    }
+
+    #[test]
+    fn seed_011() {
+        check(11, 11);
+    }
+
+    #[test]
+    fn seeds_012_to_014() {
+        check(12, 14);
+    }
 }
 
 /// The cases of those seeds, the quickest first, for tests that look for one which shows something.
@@ -143,6 +176,36 @@ fn data_on_the_disk_of_a_sleeping_rover_is_not_lost() {
 #[test]
 fn a_lander_that_restarts_often_deletes_what_was_released() {
     check(3_000_000_132..=3_000_000_132);
+}
+
+#[test]
+fn fleets_of_three_take_plans_after_a_plain_retirement() {
+    for seed in [2_000_003_570, 2_000_005_710, 2_000_006_216] {
+        assert!(Case::new(seed).whims.iter().any(|it| matches!(it.command, Command::Retire(_))));
+        check(seed..=seed);
+    }
+}
+
+/// The swarm's planner vouches for the lost disk only if a plan is refused for want of that.
+#[test]
+fn two_of_three_need_that_vouch_if_they_never_met_the_third() -> Outcome {
+    for has_met in [false, true] {
+        let plan = "name = 'late'\n[[tasks]]\nname = 't'\nkind = 'work'\nruntime = '1s'\n\
+                    output_size = '1 kB'\ndeadline = '1h'";
+        let submit = "[[submit]]\nat = '2h'\nnode = 'rover-1'\nplan = 'late.toml'";
+        let mut world =
+            Script::new().rovers(3, "1 GB").file("late.toml", plan).with(submit).start();
+        let all @ [home, _, lost] = world.ids(["rover-1", "rover-2", "rover-3"]);
+        world.connect_all(&all[..2 + usize::from(has_met)], FAST);
+        world.run_until(HOUR)?;
+        world.inject(lost, FaultKind::Destroy);
+        world.command(home, Command::Retire(lost))?;
+        world.run_until(4 * HOUR)?;
+        assert_eq!(world.node(home).unwrap().ledger().is_destroyed(lost), !has_met);
+        assert!(world.audit().is_final("t"), "{has_met}");
+        audited(world);
+    }
+    Ok(())
 }
 
 fn check(seeds: RangeInclusive<u64>) {

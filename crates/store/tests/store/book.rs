@@ -107,6 +107,29 @@ fn pages_that_cannot_be_indexed_are_given_to_the_node() {
     assert_eq!(lost(&disk), []);
 }
 
+fn remove_line(dir: &Path, name: &str) {
+    let index = rusqlite::Connection::open(dir.join("book.db")).unwrap();
+    assert_eq!(index.execute("DELETE FROM line WHERE key = ?1", [name.as_bytes()]), Ok(1));
+}
+
+#[test]
+fn the_scrub_finds_a_vanished_line_that_nobody_has_asked_for() {
+    for gone in [name(0, 0), name(7, 7), name(PAGES - 1, LINES - 1)] {
+        let dir = tempfile::tempdir().unwrap();
+        stock(dir.path());
+        drop(open_whole(dir.path()));
+        // One turn in eight takes a page, or begins the next round.
+        let passes_scrub = || {
+            let mut disk = Disk::open(dir.path());
+            (0..8 * (PAGES + 1)).all(|_| disk.committer.catch_up().is_ok())
+        };
+        assert!(passes_scrub());
+        remove_line(dir.path(), &gone);
+        assert!(!passes_scrub(), "{gone} is hidden");
+        open_whole(dir.path());
+    }
+}
+
 #[test]
 fn a_line_that_has_vanished_from_the_index_is_missed_before_anything_rests_on_that() {
     for gone in [name(0, 0), name(7, 7), name(PAGES - 1, LINES - 1)] {
@@ -114,9 +137,7 @@ fn a_line_that_has_vanished_from_the_index_is_missed_before_anything_rests_on_th
         stock(dir.path());
         drop(open_whole(dir.path()));
         assert_eq!(Inspection::open(dir.path()).unwrap().damage, []);
-        let index = rusqlite::Connection::open(dir.path().join("book.db")).unwrap();
-        assert_eq!(index.execute("DELETE FROM line WHERE key = ?1", [gone.as_bytes()]), Ok(1));
-        drop(index);
+        remove_line(dir.path(), &gone);
         let damage = Inspection::open(dir.path()).unwrap().damage;
         let mut disk = Disk::open(dir.path());
         assert_eq!(disk.store.book().find(&gone), []);

@@ -2,11 +2,12 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
-use corvid_core::time::{HOUR, Millis};
+use corvid_core::time::{HOUR, MINUTE, Millis};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::swarm::Case;
 use corvid_sim::{Script, Simulation};
 
-use super::{DAY, LIGHT_TIME, Sky, has};
+use super::{DAY, LIGHT_TIME, Sky, has, tasks};
 use crate::{MB, Outcome, audited};
 
 /// By then the cut of the second hour has faded from what is usual.
@@ -64,4 +65,29 @@ fn the_swarms_pin_on_a_far_relay_is_met() {
 #[test]
 fn the_swarms_result_for_a_far_node_is_delivered() {
     Case::new(3_001_200_369).run().unwrap();
+}
+
+/// Six landers stand in a row, a hop by letter apart. Each restarts once in every `period`, in turn.
+fn accepted_with_restarts_every(period: Millis) -> u64 {
+    let names = [1, 2, 3, 4, 5, 6].map(|it| format!("lander-{it}"));
+    let sky = names.windows(2).fold(Sky::default(), |sky, pair| {
+        sky.row((0, 3 * DAY), [&pair[0], &pair[1]], [20_000_000; 2], LIGHT_TIME)
+    });
+    let plan = format!("witnesses = {names:?}\n{}", tasks("out", "lander-1"));
+    let script = Script::new().landers(6).file("contacts.csv", &sky.file());
+    let mut world = script.submit("lander-1", &plan).start();
+    for turn in 0..6 * 2 * DAY / period {
+        world.run_for(period / 6).unwrap();
+        world.inject(NodeId((turn % 6) as u16), FaultKind::Crash { lasting: MINUTE });
+    }
+    assert!(world.audit().was_saved("out/1"));
+    audited(world).accepted
+}
+
+/// A known issue. No term opens, as in seed 3001200334.
+#[test]
+#[should_panic(expected = "results wait for a term")]
+fn witnesses_that_are_hops_apart_accept_though_each_restarts_every_two_hours() {
+    assert_eq!(accepted_with_restarts_every(2 * DAY), 10);
+    assert_eq!(accepted_with_restarts_every(2 * HOUR), 10, "results wait for a term");
 }

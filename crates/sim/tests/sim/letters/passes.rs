@@ -12,8 +12,21 @@ use crate::{MB, Outcome, audited};
 
 #[test]
 fn passes_of_eleven_kilobytes_bring_a_large_item_or_many_small_ones() -> Outcome {
-    let sky = (1..40).fold(Sky::default(), |sky, pass| {
-        let span = (pass * 10 * MINUTE, pass * 10 * MINUTE + 90 * SECOND);
+    short_passes_bring_data(90)
+}
+
+/// A known issue. There are three times as many passes, and none holds a whole piece.
+#[test]
+#[should_panic(expected = "have not all come")]
+fn so_do_passes_of_four_kilobytes() {
+    short_passes_bring_data(30).unwrap();
+}
+
+/// Each pass lasts for so many seconds, at 1 kbit/s. Together they take the same share of the time.
+fn short_passes_bring_data(seconds: u64) -> Outcome {
+    let period = seconds * 10 * MINUTE / 90;
+    let sky = (1..400 * MINUTE / period).fold(Sky::default(), |sky, pass| {
+        let span = (pass * period, pass * period + seconds * SECOND);
         sky.row(span, ["lander-1", "archive-1"], [1000, 0], LIGHT_TIME)
     });
     for (items, bytes) in [(1, 40_000), (1000, 40)] {
@@ -21,7 +34,10 @@ fn passes_of_eleven_kilobytes_bring_a_large_item_or_many_small_ones() -> Outcome
         let [mars, earth] = ends(&world);
         (0..items).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), bytes))?;
         world.run_until(8 * HOUR)?;
-        assert!((0..items).all(|item| has(&world, earth, &format!("raw/{item}"))), "{items}");
+        assert!(
+            (0..items).all(|item| has(&world, earth, &format!("raw/{item}"))),
+            "{items} have not all come"
+        );
         audited(world);
     }
     Ok(())
