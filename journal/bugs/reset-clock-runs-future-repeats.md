@@ -19,3 +19,5 @@ A whole fix must date the plan again once the clock is corrected. An archive, or
 Beside it, `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` is expected to fail.
 
 **Cost.** On a node whose clock is behind its disk, the first repeat waits until the clock is corrected.
+
+A plan that is taken under a fast clock has late repeats. `a_fast_clock_makes_no_repeat_late` is expected to fail.
