@@ -22,6 +22,7 @@ mod holding;
 mod jobs;
 mod lull;
 pub mod mail;
+mod mount;
 mod panics;
 pub mod places;
 mod process;

@@ -9,7 +9,9 @@ use corvid_core::policy::Policy;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::api::refuse_all;
 use crate::error::Error;
+use crate::mount::Mount;
 use crate::settings::Timestamp;
 use crate::setup::Setup;
 use crate::{allocator, panics, start};
@@ -35,13 +37,17 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     if pause > LONGEST_PAUSE {
         tracing::warn!(?pause, "waiting for mission_epoch, which is ahead of the wall clock");
     }
+    let mut mount = Mount::default();
     loop {
-        let sleep = async move { tokio::time::sleep(pause).await };
-        if !pause.is_zero() && signals.wait_for(sleep, || setup.refresh()).is_none() {
+        let sleep = async {
+            tokio::time::sleep(pause).await;
+            wait_for_disk(&mount, &api).await;
+        };
+        if (!pause.is_zero()).then(|| signals.wait_for(sleep, || setup.refresh())) == Some(None) {
             return Ok(());
         }
         let began = Instant::now();
-        match start::run(&mut setup, policy(), &api, &mut signals) {
+        match start::run(&mut setup, policy(), &api, &mut signals, &mut mount) {
             Err(Error::Store(error)) if error.may_pass() && !signals.stopping => {
                 pause = if began.elapsed() > LONGEST_PAUSE { Duration::ZERO } else { pause * 2 };
                 pause = pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
@@ -53,6 +59,23 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
             }
             outcome => return outcome.map(drop),
         }
+    }
+}
+
+/// That may take for ever, so clients are not kept waiting.
+async fn wait_for_disk(mount: &Mount, api: &TcpListener) {
+    if mount.is_bare() {
+        tracing::error!("waiting for the data disk to be mounted; a restart goes on without it");
+    }
+    let is_back = async {
+        while mount.is_bare() {
+            tokio::time::sleep(SHORTEST_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = is_back => {}
+        _ = refuse_all(api, "the node's data disk is not mounted") => {}
     }
 }
 

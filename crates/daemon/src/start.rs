@@ -30,8 +30,9 @@ use crate::handle::{Handle, Input, Places, Shared};
 use crate::holding::Holding;
 use crate::jobs::Jobs;
 use crate::mail::{Office, Register, open_spool};
+use crate::mount::Mount;
 use crate::process::Signals;
-use crate::settings::{SettingsError, replace_file};
+use crate::settings::{Settings, SettingsError, replace_file};
 use crate::setup::Setup;
 use crate::succession::{self, Succession};
 use crate::syncing::Syncing;
@@ -52,9 +53,14 @@ pub fn run(
     policy: Box<dyn Policy>,
     api: &TcpListener,
     signals: &mut Signals,
+    mount: &mut Mount,
 ) -> Result<Option<Setup>, Error> {
     let (to_engine, inputs) = mpsc::channel();
+    mount.require(&setup.settings.data)?;
     let (handle, committer, records) = open(setup, to_engine)?;
+    // The disk may have come or gone meanwhile.
+    mount.require(&setup.settings.data)?;
+    sync_keys_and_settings(&setup.settings);
     // Only with the store's lock, or a second process would send the clients astray.
     if let Some(path) = &setup.settings.api.address_file {
         let address = format!("{}\n", api.local_addr()?);
@@ -128,6 +134,19 @@ pub fn run(
     join(writer).and(ran)?;
     let address = setup.settings.api.listen;
     served.unwrap_or(Ok(None)).map_err(|cause| Error::Api { address, cause })
+}
+
+/// They may have just been copied by hand, and a node that loses them in a power cut cannot start.
+/// They may also lie on a file system that has no sync, which is no reason not to run.
+fn sync_keys_and_settings(settings: &Settings) {
+    let files = [&settings.fleet, &settings.api.credential].into_iter();
+    let files = files.chain(&settings.revoked).chain(&settings.forecast).chain(&settings.mail.keys);
+    let folders = files.chain([&settings.keys]).filter_map(|path| path.parent());
+    for folder in BTreeSet::from_iter(folders.chain([&*settings.keys])) {
+        if let Err(error) = corvid_store::sync_folder(folder) {
+            tracing::warn!(%error, "cannot sync the node's keys and settings");
+        }
+    }
 }
 
 fn signed(setup: &Setup) -> Option<String> {

@@ -14,17 +14,20 @@ use crate::read::Source;
 use crate::store::Store;
 
 /// Whatever made the copy may have left it in the page cache, and commits sync only what they write.
-/// A file that cannot be opened is left to the search for damage.
 pub fn make_durable(dir: &Path) -> Result<()> {
-    for folder in [&dir.join(HEAP), dir] {
-        for entry in fs::read_dir(folder).at(folder)? {
-            let path = entry.at(folder)?.path();
-            if path.is_file() {
-                File::open(&path).map_or(Ok(()), |file| file.sync_all()).at(&path)?;
-            }
+    sync_folder(&dir.join(HEAP))?;
+    sync_folder(dir)
+}
+
+/// Syncs the files in a folder, and the way to them. One that cannot be opened is left to its reader.
+pub fn sync_folder(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir).at(dir)? {
+        let path = entry.at(dir)?.path();
+        if path.is_file() {
+            File::open(&path).map_or(Ok(()), |file| file.sync_all()).at(&path)?;
         }
-        directory::sync(folder)?;
     }
+    directory::sync(dir)?;
     // The folders above may be new too, or else closed to this user.
     for folder in std::path::absolute(dir).at(dir)?.ancestors().skip(1) {
         _ = directory::sync(folder);

@@ -46,6 +46,7 @@ mod vault;
 mod verify;
 
 pub use commit::{Committer, Usage};
+pub use copied::sync_folder;
 pub use directory::{DATABASE, SCRUB_PLACE, STORE_VERSION};
 pub use durable::Written;
 pub use error::{Damage, Error, Result};

@@ -59,6 +59,7 @@ use self::door::Door;
 use self::feed::Feed;
 use self::history::Histories;
 pub use self::outlook::PlanPreview;
+pub use self::refusal::refuse_all;
 use self::refusal::{Result, refuse};
 use self::staging::Staging;
 use self::turns::Turns;

@@ -22,6 +22,18 @@ pub fn invalid(message: impl ToString) -> Refused {
     refuse(Code::Invalid, message)
 }
 
+/// Tells every caller that the node is unavailable. No connection is kept, since it would go on doing so.
+pub async fn refuse_all(
+    listener: &std::net::TcpListener,
+    message: &'static str,
+) -> std::io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+    let answer =
+        move || async move { ([("connection", "close")], refuse(Code::Unavailable, message)) };
+    axum::serve(listener, axum::Router::new().fallback(answer)).await
+}
+
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         let code = self.0.code;
