@@ -128,9 +128,16 @@ impl Node {
         } else if gathers.iter().all(|it| self.cx.ledger.task(task(it)).is_none()) {
             return refuse("this node does not follow the task; ask the plan's home");
         } else if !gathers.iter().any(|it| self.wants_edition(task(it))) {
-            return refuse(
-                "the task needs no edition: it has its full result, or is cancelled or skipped",
-            );
+            let node = self.inspect(self.cx.now);
+            let mut here = gathers.iter().flat_map(|&it| node.choose(&plan.name(it), None));
+            let is_unconfirmed =
+                here.any(|it| it.item.lineage().is_some_and(|made| node.is_unconfirmed(made)));
+            return refuse(if is_unconfirmed {
+                "the task needs no edition: it has run in full, but no second run has confirmed \
+                 that; `get --provisional` reads it"
+            } else {
+                "the task needs no edition: it has its full result, or is cancelled or skipped"
+            });
         }
         let edition = match self.draft_edition(id, gathers, self.cx.mission_time()) {
             Ok(Some(edition)) => edition,

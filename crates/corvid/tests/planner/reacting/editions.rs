@@ -153,3 +153,31 @@ fn an_edition_without_a_withdrawn_input_is_the_best() {
     basin.run("l1", "edition map").exits(0);
     assert_eq!(best(&basin, "l1").out, "one\n");
 }
+
+#[test]
+fn an_edition_does_not_lack_an_empty_input_and_leaves_it_out_as_the_full_map_does() {
+    let basin = Basin::at_speed(60.0, &fleet(1, 2));
+    let each = "each = { r = '1..3' }\ninputs = ['raw/{r}']\n\
+        when = { input = 'raw/{r}', field = 's', above = 1 }";
+    let all = "inputs = ['tile/{1..3}']\ngather = true";
+    basin.hand_out("p", &(block("tile/{r}", JOIN, each) + &block("map", JOIN, all)));
+    let put = |r| basin.put("l1", &format!("raw/{r}"), &format!("{{\"s\":{r}}}"));
+    (1..=2).for_each(put);
+    basin.until("l1", "edition map", |ran| ran.mentions("has 2 of 3 inputs"));
+    assert_eq!(best(&basin, "l1").says("it lacks tile/3").out, r#"{"s":2}"#);
+    put(3);
+    basin.run("l1", "wait p --timeout 2m").exits(0);
+    assert_eq!(best(&basin, "l1").out, r#"{"s":2}{"s":3}"#);
+}
+
+#[test]
+fn a_gather_with_one_unconfirmed_run_is_not_said_to_have_its_full_result() {
+    let basin = Basin::at_speed(60.0, &fleet(1, 2));
+    let all = "inputs = ['raw/r1']\ngather = true\nverify = true\nnear = 'r1'";
+    basin.hand_out("p", &block("map", JOIN, all));
+    basin.isolate("r1");
+    take_frames(&basin, 1..=1);
+    basin.until("r1", "get map --provisional --timeout 0s", |ran| ran.code == 0);
+    basin.run("r1", "get map --best --timeout 0s").exits(3);
+    basin.run("r1", "edition map").exits(2).says("no second run has confirmed");
+}
