@@ -27,7 +27,7 @@ pub struct Host {
     pub node: Node,
     pub disk: Disk,
     pub jobs: Vec<Job>,
-    born: Millis,
+    pub born: Millis,
 }
 
 /// What is on its way in one direction of a link.

@@ -81,7 +81,7 @@ fn chains() -> PlanDef {
 }
 
 /// Restarts nodes at will, and gives one of them an old or empty disk.
-fn torment(bench: &mut Bench, rng: &mut StdRng) {
+fn torment(bench: &mut Bench, rng: &mut StdRng, mut watch: impl FnMut(&Bench)) {
     let wrong_share = [0.0, 0.1, 0.3][rng.random_range(0..3)];
     let (victim, backup_at) = (rng.random_range(0..NODES), rng.random_range(0..1500));
     let loss_at = backup_at + rng.random_range(0..1500);
@@ -105,6 +105,7 @@ fn torment(bench: &mut Bench, rng: &mut StdRng) {
             50..80 => _ = bench.transfer(from, to),
             _ => (0..rng.random_range(1..4)).for_each(|_| _ = bench.deliver(from, to)),
         }
+        watch(bench);
     }
 }
 
@@ -153,7 +154,7 @@ fn play(seed: u64, twins: bool, unsure: &[usize]) -> [usize; 4] {
             while bench.deliver(home, neighbour) | bench.deliver(neighbour, home) {}
         }
     }
-    torment(&mut bench, &mut StdRng::seed_from_u64(seed));
+    torment(&mut bench, &mut StdRng::seed_from_u64(seed), |_| ());
 
     if !twins {
         // The plan may have been lost with the only disk that had it.
@@ -217,6 +218,35 @@ fn so_do_nodes_whose_runs_are_unsure() {
 #[test]
 fn so_do_two_plans_with_the_same_names_and_each_builds_on_its_own_results() {
     play_many(true, &[]);
+}
+
+#[test]
+fn a_delivered_result_stays_readable_under_hostile_schedules() {
+    let mut reads = 0;
+    for seed in 0..32 {
+        let (mut bench, mut plan) = (Bench::new(), chains());
+        bench.unsure.extend(0..seed as usize % NODES);
+        plan.blocks.iter_mut().for_each(|block| block.deliver = vec!["node-4".into()]);
+        bench.submit(0, &plan);
+        let mut told = Vec::new();
+        torment(&mut bench, &mut StdRng::seed_from_u64(seed), |bench| {
+            let host = &bench.hosts[4];
+            told.resize(bench.delivered.len(), bench.now);
+            let is_sound = bench.runs.values().all(|run| !run.wrong);
+            for (task, &at) in bench.delivered.iter().zip(&told) {
+                if is_sound && host.born < at && bench.now < at + 10 * MINUTE {
+                    let node = host.node.inspect(bench.now - host.born);
+                    let name = node.plan(task.plan).unwrap().name(task.index);
+                    let read = node.choose(&name, None);
+                    let read = read.map(|it| !node.is_unconfirmed(it.item.lineage().unwrap()));
+                    assert!(matches!(read, Ok(true)), "seed {seed}, {name}: {read:?}");
+                    reads += 1;
+                }
+            }
+        });
+    }
+    assert!(reads > 100, "{reads}");
+    println!("{reads} reads");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod rivals;
 mod rollouts;
 
 use corvid_core::io::{Command, Order};
+use corvid_core::ledger::ShardKey;
 use corvid_core::plan::{BlockDef, Draft, Plan, Repeat, Values};
 use corvid_core::time::{SECOND, SOL};
 
@@ -144,4 +145,56 @@ fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() 
     assert!(is_deleted(&[]));
     let was_paused = [Order::Cancel, Order::Retry];
     assert!(is_deleted(&was_paused), "it is kept for a repeat that will never be made");
+}
+
+#[test]
+#[should_panic(expected = "no repeat is made")]
+fn known_issue_a_lone_home_that_is_only_ever_up_briefly_makes_repeats() {
+    let makes_repeats = |minutes: u64| {
+        let mut bench = Bench::new();
+        let daily = standing(&bench, "daily", [block("out/{sol}", 1, &[], false)].into_iter());
+        bench.submit(5, daily.def());
+        for _ in 0..12 {
+            (0..minutes / 5).for_each(|_| bench.wait(300 * SECOND));
+            bench.now += SOL - minutes * 60 * SECOND;
+            bench.restart(5, bench.hosts[5].disk.clone());
+        }
+        bench.hosts[5].node.inspect(0).producer("out/22/1").is_some()
+    };
+    assert!(makes_repeats(45));
+    assert!(makes_repeats(25), "no repeat is made");
+}
+
+#[test]
+fn an_order_reaches_a_filed_repeat_that_its_giver_never_had_wherever_a_restart_falls() {
+    for messages in 0..8 {
+        let mut bench = Bench::new();
+        bench.link_all();
+        let reader = block("out/{sol}", 1, &["raw/{sol}"], false);
+        let daily = standing(&bench, "daily", [reader].into_iter());
+        let daily = bench.submit(0, daily.def());
+        bench.wait(SOL / 24);
+        bench.drain();
+        (0..5).for_each(|node| bench.cut(5, node));
+        let task = |it: &Bench, node: usize| it.hosts[node].node.inspect(0).producer("out/18/1");
+        let is_filed = |it: &Bench| {
+            let ledger = it.hosts[0].node.ledger();
+            task(it, 0).is_some_and(|task| ledger.is_filed(ShardKey::Header(task.plan)))
+        };
+        while !is_filed(&bench) {
+            assert!(bench.now < 20 * SOL, "the repeat is never filed");
+            bench.wait(SOL / 24);
+            bench.drain();
+        }
+        assert_eq!(task(&bench, 5), None);
+        let (numbers, tasks, orders) = (18..=18, Vec::from_iter(Some(0..1)), vec![Order::Cancel]);
+        bench.command(5, Command::OrderRepeats { plan: daily, numbers, tasks, orders }).unwrap();
+        bench.link(0, 5);
+        (0..messages).for_each(|_| _ = bench.deliver(0, 5) | bench.deliver(5, 0));
+        bench.restart(0, bench.hosts[0].disk.clone());
+        bench.link(0, 5);
+        bench.drain();
+        let cell = bench.hosts[0].node.ledger().task(task(&bench, 0).unwrap()).unwrap();
+        assert!(cell.cancelled(), "after {messages} messages");
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order};
-use corvid_core::plan::BlockDef;
+use corvid_core::plan::{BlockDef, Values};
 
 use crate::bench::{Bench, KIND, NODES};
 use crate::{block, plan};
@@ -69,4 +69,26 @@ fn a_planner_who_sees_both_ids_cancels_one_alone_and_an_earlier_cancel_stands() 
         assert!(runs(&mut bench, chosen, 0), "both are cancelled");
         assert!(!runs(&mut bench, chosen, 1), "the cancel stays with the plan that lost");
     }
+}
+
+/// One file, whose `each` keys are in another order on node 5. That cancels `t/1/2`.
+#[test]
+fn a_file_with_reordered_keys_is_one_plan_and_its_orders_go_by_name() {
+    let mut bench = Bench::new();
+    let [winner, loser] = [(0, ["i", "j"]), (5, ["j", "i"])].map(|(node, keys)| {
+        let each = keys.map(|key| (key.into(), Values::range(1, 2))).into();
+        let tasks = BlockDef { name: "t/{i}/{j}".into(), each, ..block("", 1, &["raw"], false) };
+        bench.submit(node, &plan(0..4, vec![tasks]))
+    });
+    let index = bench.hosts[5].node.inspect(0).producer("t/1/2").unwrap().index;
+    give(&mut bench, loser, index..index + 1, Order::Cancel);
+    meet(&mut bench);
+    bench.put(0, "raw", "go");
+    meet(&mut bench);
+    let node = bench.hosts[0].node.inspect(0);
+    let name = |task: &TaskId| node.plan(task.plan).unwrap().name(task.index);
+    let mut accepted = Vec::from_iter(bench.accepted.keys().map(name));
+    accepted.sort();
+    assert_ne!(winner, loser);
+    assert_eq!(accepted, ["t/1/1", "t/2/1", "t/2/2"], "the file is two plans");
 }

@@ -163,3 +163,19 @@ fn a_skipped_task_that_is_cancelled_is_not_taken_along() {
     order(&mut bench, 0, q, Order::Cancel);
     assert_eq!(revise(&mut bench, 0, p, meshes("raw/frame")), Ok([0, 1, 0]));
 }
+
+#[test]
+#[should_panic(expected = "the follower waits for the deleted result")]
+fn known_issue_a_followers_deleted_input_from_a_third_plan_is_made_again() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let p = bench.submit(0, &meshes("1"));
+    bench.submit(0, &small("r", &[("mask", "", &[])]));
+    let q = bench.submit(0, &small("q", &[("map", "", &["mesh", "mask"])]));
+    let is_done = |bench: &Bench| latest(bench, q).iter().all(|it| it.stage == Stage::Accepted);
+    assert!(bench.run_until(is_done));
+    release_and_delete(&mut bench, "mask");
+    revise(&mut bench, 0, p, meshes("2")).unwrap();
+    assert!(!is_done(&bench));
+    assert!(bench.run_until(is_done), "the follower waits for the deleted result");
+}
