@@ -1,5 +1,6 @@
 //! The protocol, and the simulator itself, tested in simulation.
 
+mod afar;
 mod basins;
 mod cases;
 mod claims;
@@ -44,6 +45,7 @@ mod threads;
 mod thrift;
 mod unsure;
 mod waking;
+mod yielding;
 
 const FAST: u64 = 40_000_000;
 const SLOW: u64 = 250_000;

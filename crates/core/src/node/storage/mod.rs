@@ -29,6 +29,7 @@ mod stowed;
 mod stowing;
 mod upkeep;
 mod waits;
+mod yielding;
 
 use std::collections::BTreeMap;
 
