@@ -58,6 +58,8 @@ In the first, every node says that a saved result waits for a term. In the secon
 
 **Likely fix.** Once a term does open, move the seats to nodes that stay up. Until then, name such nodes as witnesses.
 
+**Test.** `witnesses_that_are_hops_apart_accept_though_each_restarts_every_two_hours` is expected to fail. Its six witnesses in a row accept nothing in two days if each restarts every 6 hours, and all if every 12.
+
 ## Every confirming run is lost
 
 **Seen.** `free/0/20` has one unsure result. Its estimate is 519 s, but its later runs go on for hours, on nodes that restart every few hours. Nine are recorded as lost, and the witnesses give the task up after the automatic retry.
