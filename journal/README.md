@@ -222,6 +222,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A bundle turned off the vouch for a kind's installed files](bugs/bundle-skips-vouching.md)
 - [A bundle's files seem to lie on another device than its folders](bugs/bundle-files-on-another-device.md)
 - [A bundle's new version waits for a vouch that the node does not ask for](bugs/bundle-waits-for-unasked-vouch.md)
+- [A bundle's parts go to nodes that have the bundle](bugs/bundle-parts-drain.md)
 - [A cancel missed the successor of an accepted task](bugs/cancel-misses-rerun-of-accepted.md)
 - [A cancel that crossed a revision was lost](bugs/cancel-lost-to-upstream-revision.md)
 - [A checkpoint could keep what a rotted program had made](bugs/checkpoint-keeps-rot.md)
@@ -269,6 +270,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A gate rounded large whole numbers](bugs/gate-rounds-large-whole-numbers.md)
 - [A gate takes two spellings of one large float for two numbers](bugs/gate-takes-one-float-for-two.md)
 - [A gather that was known to be short was accepted](bugs/known-short-gather-accepted.md)
+- [A gather that was revised away from its home lost its edition](bugs/revision-elsewhere-loses-edition.md)
 - [A gather with a finding was accepted as empty, and not skipped](bugs/gather-with-finding-not-skipped.md)
 - [A gather's folder deleted the results that it gathered](bugs/follow-deletes-written-results.md)
 - [A gather's known mismatch was not flagged](bugs/gather-hides-known-mismatch.md)
@@ -343,6 +345,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A read error in an old plan's records aborted the process](bugs/read-error-of-filed-plan-aborts-node.md)
 - [A rebuilt lander gave its room away before its repair](bugs/rebuilt-lander-fills-before-repair.md)
 - [A redo brought back arguments that a revision had corrected](bugs/redo-undoes-revision.md)
+- [A redo of a plan that had not begun ran at once](bugs/redo-drops-start.md)
+- [A redo read a replaced result of an earlier redo](bugs/redo-reads-replaced-redo.md)
 - [A redo was refused once the plan's named home was retired](bugs/redo-refused-for-retired-home.md)
 - [A refused fleet file revoked its keys only after a restart](bugs/refused-file-revokes-nothing.md)
 - [A refused fleet file was used after a restart](bugs/refused-fleet-file-runs-after-restart.md)
@@ -375,6 +379,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A retry was lost to the failure of an earlier one](bugs/second-retry-is-lost.md)
 - [A revised plan read "all accepted" while it was overdue](bugs/revised-plan-reads-all-accepted.md)
 - [A revised reader of a gather got no editions](bugs/revised-reader-gets-no-edition.md)
+- [A revision cost another plan its edition](bugs/revision-takes-other-plans-edition.md)
 - [A revision had a held result of its own plan deleted](bugs/revision-drops-own-held-input.md)
 - [A revision has a held result deleted](bugs/revision-drops-held-input.md)
 - [A revision ignored a new start](bugs/revision-ignores-new-start.md)
@@ -382,9 +387,13 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision made a follower overwrite a planner's edit](bugs/revision-makes-follow-overwrite-edits.md)
 - [A revision missed a reader that was submitted long before its input](bugs/revision-misses-old-reader.md)
 - [A revision moved the edition of another plan](bugs/revision-moves-followers-edition.md)
+- [A revision of another plan ran a cancelled task](bugs/revision-revives-cancelled-skipped-task.md)
 - [A revision of another plan ran a dropped task again](bugs/upstream-revision-revives-dropped.md)
 - [A revision of another plan settled a fork against its correction](bugs/upstream-revision-drops-correction.md)
 - [A revision of the plan that lost counted only in part](bugs/losing-rival-loses-revision.md)
+- [A revision on a rover replaced accepted results by tasks that could never run](bugs/revision-elsewhere-strands-accepted.md)
+- [A revision postponed another plan's gather](bugs/revision-postpones-other-plans-gather.md)
+- [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
 - [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
 - [A rover that had been off revived a dead node](bugs/waking-rover-revives-dead-node.md)
@@ -401,11 +410,13 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A seal stood without its list](bugs/refused-seal-stands-without-list.md)
 - [A second `get` was blocked by the first one's file](bugs/second-get-blocked-by-own-file.md)
 - [A second copy waited after its receiver was full for a moment](bugs/second-copy-waits-after-a-full-moment.md)
+- [A second revision left another plan's task stuck](bugs/second-revision-strands-follower.md)
 - [A second run repeated an event](bugs/second-run-repeats-delivered-event.md)
 - [A selection of revised results withdraws the ones that they replaced](bugs/selection-withdraws-replaced-result.md)
 - [A short gather passed for whole if it was released before its verdict](bugs/short-gather-released-before-its-verdict.md)
 - [A shutdown that signals every process deleted the checkpoint](bugs/shutdown-deletes-checkpoint.md)
 - [A shutdown while an output is being stored loses the run and its checkpoint](bugs/shutdown-at-end-loses-all-progress.md)
+- [A signal that ends a run's first held call fails a sound task](bugs/first-held-call-fails-task.md)
 - [A signal to a task's first process went unseen](bugs/signal-to-first-process-unseen.md)
 - [A skip did not spread to a far basin's plan](bugs/far-task-never-skipped.md)
 - [A skipped task whose only run was lost stays local](bugs/skipped-task-stays-local.md)
@@ -450,9 +461,12 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A team that was cut off could not evict](bugs/cut-off-team-cannot-evict.md)
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
+- [A version that a corrected file names is swapped by a later revision, if another of its inputs was given the same tag](bugs/corrected-file-loses-named-version.md)
 - [A vouch for a version that was taken back outranks `init --installed`](bugs/abandoned-vouch-outranks-init.md)
 - [A vouch for an earlier version made a node ignore `init --installed`](bugs/earlier-vouch-blocks-init-installed.md)
+- [A wiped rover waits for its own frames](bugs/wiped-rover-waits-for-own-frames.md)
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
+- [A wrong wall clock sends datagrams while nobody listens](bugs/wrong-clock-misses-passes.md)
 - [About 1,000 idle connections made a node restart](bugs/open-connections-restart-node.md)
 - [accepted-on-deleted-run-has-one-copy](bugs/accepted-on-deleted-run-has-one-copy.md)
 - [After a mismatch, two equal runs on one node could be accepted](bugs/one-node-outvotes-its-own-run.md)
@@ -482,6 +496,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An order went to the filter before the one that was shown (W3)](bugs/w3-order-for-old-filter.md)
 - [An orphaned `sleep` beside a helper failed the task](bugs/orphan-sleep-beside-helper-fails.md)
 - [An outdated forecast file stopped a fleet change, and then the node](bugs/old-forecast-blocks-fleet-change.md)
+- [An output that a revision adds comes from another run than those that it keeps, and nothing is flagged if the program varies](bugs/added-output-mixes-runs.md)
 - [An unmounted program ran as the next version](bugs/old-mount-runs-as-new-version.md)
 - [An unsealed frame is never called lost if the home never had it](bugs/only-the-home-seeks-a-lost-frame.md)
 - [An upgrade cancelled a revision's tasks, and their released input was deleted](bugs/upgrade-cancels-revised-tasks.md)
@@ -510,6 +525,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [console-denies-raw-mismatch](bugs/console-denies-raw-mismatch.md)
 - [content-range-put-stores-the-rest](bugs/content-range-put-stores-the-rest.md)
 - [cp-of-hole-to-stdout-accepted-wrong](bugs/cp-of-hole-to-stdout-accepted-wrong.md)
+- [Cramped rovers pass copy tokens round while their landers are full](bugs/copy-tokens-go-round.md)
 - [csv-ditto-marks-drop-rows](bugs/csv-ditto-marks-drop-rows.md)
 - [csv-long-row-drops-input](bugs/csv-long-row-drops-input.md)
 - [cut-contact-relists-all-for-good](bugs/cut-contact-relists-all-for-good.md)
@@ -551,6 +567,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Following a prefix waited for other tasks](bugs/follow-prefix-waits-for-others.md)
 - [fortran-open-of-stdout-fails](bugs/fortran-open-of-stdout-fails.md)
 - [founders-cannot-accept-alone](bugs/founders-cannot-accept-alone.md)
+- [Four checks that had been eased](bugs/four-eased-checks.md)
 - [Four reasons for "no sound term after the calm"](bugs/terms-after-a-calm.md)
 - [Four slow uploads blocked `get --plan`](bugs/slow-uploads-block-get-plan.md)
 - [Full landers could not let go of released data](bugs/full-landers-deadlock-releases.md)
@@ -708,6 +725,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [repeated-put-wait-loops-again](bugs/repeated-put-wait-loops-again.md)
 - [repeated-put-wait-never-saved](bugs/repeated-put-wait-never-saved.md)
 - [Repeats fill an outbox, so that a later order misses the pass](bugs/outbox-fills-with-repeats.md)
+- [Repeats that are made after a revision of their input still read the old result](bugs/later-repeats-read-replaced-result.md)
 - [replaced-program-blocks-other-kinds](bugs/replaced-program-blocks-other-kinds.md)
 - [replaced-repeat-holds-data-for-good](bugs/replaced-repeat-holds-data-for-good.md)
 - [rerun-skips-smaller-output](bugs/rerun-skips-smaller-output.md)
@@ -763,6 +781,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Tasks lost the field `empty`](bugs/tasks-drop-field-empty.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
 - [Tests of cost failed by chance](bugs/cost-tests-fail-by-chance.md)
+- [The advice of `withdraw` hit another plan's results](bugs/withdraw-advice-hits-other-plan.md)
 - [The audit excused successors that could not be cancelled](bugs/audit-excuses-too-many-successors.md)
 - [The command of 0.5.0 cannot list or get a plan whose results are elsewhere](bugs/previous-command-cannot-list-tasks.md)
 - [The comparison of ordinary programs failed now and then](bugs/flaky-comparison-with-rev.md)
@@ -785,6 +804,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The last copy was deleted while its plan arrived](bugs/last-copy-deleted-while-plan-arrives.md)
 - [The lease of a retired node's old task began again](bugs/ended-lease-begins-again.md)
 - [The limits of the manual](bugs/limits-of-the-manual.md)
+- [The outlook gives up on work that others are about to claim](bugs/outlook-gives-up-on-lost-rover.md)
 - [The outlook ignored second runs](bugs/outlook-ignores-second-runs.md)
 - [The outlook said that a rover had not heard of a plan that it was running (W6)](bugs/w6-unaware-holder.md)
 - [The path of `{output}` made runs differ](bugs/output-path-makes-runs-differ.md)

@@ -10,3 +10,6 @@ Developers that are models looked into these suspicions of [the testers](../../t
 | `is_hearing_out` knows only sessions, so a mark may overtake a pin by letter | It guards only swept marks. A node that signed the second sweep has every earlier hold, and a later pin is announced in its delta's first chapter | Read. Its uses in plans/presuming.rs and acceptance/selection.rs were not |
 | `mark_deleted` refuses a deleted run for a short gather's reads | `digest_of_reads` gives none if the grounded run lacked an input of the stretch, and `own_reads` leaves out what the deleted run lacked | Read |
 | A revived sibling gives other bytes under the accepted run's id | `as_job` stores no output of a closed task, and an open cell keeps all its runs for `next_run` | Read |
+| A file with reordered `each` keys is a second plan | The two are rivals, so each name is accepted once | `a_file_with_reordered_keys_is_one_plan_and_its_orders_go_by_name` |
+| `follow_orders` skips a filed repeat while its node recovers | The order arrives wherever the restart falls | `an_order_reaches_a_filed_repeat_that_its_giver_never_had_wherever_a_restart_falls` |
+| An empty, gated input counts among those that an edition has | It is final, so the edition does not lack it | `an_edition_does_not_lack_an_empty_input_and_leaves_it_out_as_the_full_map_does` |
