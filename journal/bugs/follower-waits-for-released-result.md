@@ -15,3 +15,4 @@
 **Wrong guess.** The first fix made every such input again, and [could delete its last copies](revision-drops-held-input.md).
 
 **Cost.** The planner must revise a second time if the input is of a third plan, or was deleted before a task that still waits for it was submitted.
+`known_issue_a_followers_deleted_input_from_a_third_plan_is_made_again` shows the first, and is expected to fail.

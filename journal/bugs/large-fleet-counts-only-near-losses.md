@@ -9,3 +9,5 @@ A tester that is a model read it. In a fleet of over 128 nodes, `retire` and `no
 **Test.** `a_node_of_a_large_fleet_says_that_it_may_not_know_of_all_losses` in crates/corvid/tests/planner/losses.rs failed without the fix.
 
 **Cost.** `nodes` makes a second call once a node is retired.
+
+**Still open.** `known_issue_a_large_fleet_counts_the_losses_of_a_distant_basin` in crates/sim/tests/sim/afar.rs is expected to fail.

@@ -11,3 +11,4 @@ A tester that is a model found it on real nodes. Nine puts and a plan were gone 
 **Cost.** Two `stat` calls for each commit.
 
 What the node confirmed *before* the mount stays in the hidden folder. An empty mount point is just what a node finds after a wipe, so to the fleet the mount is the restore of an old disk.
+`known_issue_a_late_mount_hides_no_put` in crates/corvid/tests/mounts.rs is expected to fail.
