@@ -181,6 +181,36 @@ fn known_issue_it_does_so_while_an_archive_is_out_of_reach() {
     save_on_a_relay(Script::new().nodes("archive", 1, "storage = '1 TB'"), 28);
 }
 
+/// This is what the relay keeps that room for.
+#[test]
+fn a_fetch_crosses_a_relay_that_took_second_copies_while_the_archive_was_away() -> Outcome {
+    fetch_across_a_relay(30 * MB)
+}
+
+#[test]
+#[should_panic(expected = "the map does not cross the relay")]
+fn known_issue_so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay() {
+    fetch_across_a_relay(60 * MB).unwrap();
+}
+
+fn fetch_across_a_relay(bytes: u64) -> Outcome {
+    let script = Script::new().nodes("archive", 1, "storage = '1 TB'").rovers(1, "64 GB");
+    let mut world = script.nodes("relay", 1, "storage = '400 MB'").start();
+    let [rover, relay, archive] = world.ids(["rover-1", "relay-1", "archive-1"]);
+    world.connect(rover, relay, FAST);
+    for item in 0..40 {
+        world.put_now(rover, &format!("raw/{item}"), 10 * MB)?;
+        world.run_for(10 * MINUTE)?;
+    }
+    world.run_for(96 * HOUR)?;
+    world.put_now(archive, "map", bytes)?;
+    world.command(rover, Command::FetchAt(9, vec!["map".into()]))?;
+    world.connect(relay, archive, FAST);
+    let has_come = world.wait_for(96 * HOUR, |world| holders(world, "map").contains(&rover))?;
+    assert!(has_come, "the map does not cross the relay");
+    Ok(())
+}
+
 fn save_on_a_relay(others: Script, items: usize) {
     let mut world = others.rovers(1, "64 GB").nodes("relay", 1, "storage = '400 MB'").start();
     let [rover, relay] = world.ids(["rover-1", "relay-1"]);
