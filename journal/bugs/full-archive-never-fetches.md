@@ -1,18 +1,22 @@
-# A nearly full archive never got a large dataset that it asked for
+# A nearly full archive never gets a large dataset that it asks for
 
-A tester that is a model found it on real nodes. An archive of 100 MB held 73 MB of drained data, and a map of 30 MB did not come in 16 hours.
+**Open.** A tester that is a model found it on real nodes. [Its script](../../tests/bugs/full-archive-never-fetches/README) shows it, and CI runs that as an expected failure. A fix was tried and undone.
 
-**Cause.** An archive takes tokens for all but a quarter of its disk, and the policy never offered one to a lesser role.
+Cause: crates/core/src/node/storage/room.rs, `kept_for_requests` (read). The archive takes tokens for all but a quarter of its disk, and upkeep.rs, `shed_tokens`, can hand them back only to a node with room.
 
-**Fix.** Once it has turned a wanted pack away, an archive *yields* just enough packs to make room: it asks relays and landers to take their tokens.
-While the request stands, it keeps that room from data that is safe elsewhere. The rule for deleting is unchanged. See crates/core/src/node/storage/yielding.rs.
+By reading, `keeping.rs` gives an archive no way to hand a token down to a relay or a lander. It loses one only when those relieve each other.
+So the script's fetch came in 1 of 4 runs while they had room, and with landers of 140 MB the map was not saved in 4 of 4. The script now has landers of 150 MB, waits until the archive is too full for the map, and uses up the others' room. It then showed the bug in 8 of 8 runs.
 
-**Test.** `an_archive_makes_room_by_way_of_a_relay` and `an_archive_makes_room_on_the_two_landers_that_it_meets` in crates/sim/tests/sim/yielding.rs,
-and [the script](../../tests/bugs/full-archive-never-fetches/README). Yielding by letter was not tried.
+**Test.** Two tests in crates/sim/tests/sim/full_archive.rs are expected to fail. In one the landers are nearly full. In the other they have room, but the archive meets only one of them.
 
-**Cost.** What is yielded crosses the archive's link at least twice more, and takes room on landers meanwhile. It may take half of the eighth that a relay keeps for an archive's repairs.
+**The attempt** is commit dd568105. An archive that had turned a wanted pack away asked relays and landers to take the tokens of just enough packs, and kept that room free while the request stood.
+It cleared at most half its disk, and used at most half of the eighth that a relay keeps for an archive's repairs.
 
-**Still open.** Each has a test in that file that is expected to fail.
+| Case | Without | With |
+| --- | --- | --- |
+| Simulated, by a relay, nearly full landers, maps of 30% to 45% of the archive | 0 of 6 came | 5 of 6 |
+| Simulated, straight to one or two landers | some came | the same ones |
+| The script | 0 of 1 | 2 of 4 |
 
-- A dataset of over half the archive gets no room. That bound is a choice: what is handed back takes room that new raw data may need.
-- An archive that meets only one lander frees nothing. Two other nodes must take tokens above its own, and a lander, unlike a relay, does not pass the pack on.
+In both failures the archive got from 23.5 MB to 29.5 MB of the 30 that it needed. That fits the bound on the relay, 6.25 MB, but was not traced.
+Without the bound, a fetch would take all the room for repairs. The attempt was undone because it left the bug to chance.

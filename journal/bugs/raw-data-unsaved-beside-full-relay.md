@@ -13,3 +13,9 @@ The swarm's check expects it to keep only a twentieth.
 **Open, with an archive.** The relay cannot delete a second copy until two other nodes keep it, which may be never. If it gave all its room away, nothing could cross it again, and the archive's copies could repair no loss on the surface.
 While the archive is away, the relay cannot tell that future from one in which the room is never needed. So some room must stay closed, though the three eighths are a choice: one is for those repairs, and two for results and fetches.
 `known_issue_it_does_so_while_an_archive_is_out_of_reach` is expected to fail.
+
+**A failed attempt.** The room was opened, as in a fleet with no archive, while no archive had been heard of within the `silence`. That test then passed.
+But once the archive came, a map of 30 MB did not cross the relay in 96 hours. `a_fetch_crosses_a_relay_that_took_second_copies_while_the_archive_was_away` showed that, so the change was not kept.
+
+**Also open.** With the room kept, a map of 60 MB whose only copy is on the archive does not cross that relay either. By reading, unsaved data cannot cross as cache, and so must fit in the archive's eighth.
+`known_issue_so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay` is expected to fail.

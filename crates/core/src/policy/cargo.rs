@@ -22,8 +22,6 @@ pub struct Cargo<'a> {
     pub repair: bool,
     /// The room of its other keeper, if that is a lander or archive like this node, in reach and nearly full.
     pub cramped_room: Option<u64>,
-    /// This node is an archive that needs the pack's room for what it has asked for.
-    pub yielded: bool,
     /// It is on its way to another peer, or is unsaved and about to go to its destination.
     pub leaving: bool,
     /// The neighbour that it was on its way to when a contact ended, and that may have a part of it.

@@ -13,6 +13,7 @@ mod effort;
 mod estimates;
 mod first_witnesses;
 mod full;
+mod full_archive;
 mod gates;
 mod hauling;
 mod homes;
@@ -45,7 +46,6 @@ mod threads;
 mod thrift;
 mod unsure;
 mod waking;
-mod yielding;
 
 const FAST: u64 = 40_000_000;
 const SLOW: u64 = 250_000;

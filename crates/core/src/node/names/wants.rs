@@ -118,11 +118,6 @@ impl Requests {
         refused.or_else(|| self.displaced.pack_of(name))
     }
 
-    /// The sizes of the wanted packs that there was no room for.
-    pub fn refused_bytes(&self) -> impl Iterator<Item = u64> {
-        self.too_large.values().map(|it| it.bytes)
-    }
-
     pub fn wanters(&self, pack: PackId) -> &[NodeId] {
         self.by_pack.get(&pack).map_or(&[], |nodes| nodes)
     }

@@ -176,8 +176,7 @@ impl StorageMut<'_> {
         let awaited =
             self.storage.bound_for(self.cx, &manifest).iter().any(|&node| cell.awaited_by(node));
 
-        let makes_way = cell.kept_by(self.cx.me)
-            && (self.storage.is_crowded_out(self.cx) || self.storage.yields(pack));
+        let makes_way = cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx);
 
         let is_written_off = self.storage.is_written_off(self.cx, pack, &cell);
         self.storage.stowing.spent.review(self.cx.me, pack, &cell, is_written_off);

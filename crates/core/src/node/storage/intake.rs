@@ -138,7 +138,6 @@ impl StorageMut<'_> {
         let is_urgent = tenant.is_own() || manifest.label.is_results();
         if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant)
             || !is_urgent && tenant == Tenant::Cache && self.would_displace_transit(bytes)
-            || self.would_undo_yielding(pack, bytes, tenant)
         {
             self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
             return Some(Outcome::NotNow);

@@ -29,7 +29,6 @@ mod stowed;
 mod stowing;
 mod upkeep;
 mod waits;
-mod yielding;
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use super::Storage;
 use super::shortage::{Shortage, Shortages};
-use super::yielding::Yielding;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, PlanId};
 use crate::ledger::BatchId;
@@ -18,7 +17,7 @@ const DAYS_KEPT_FREE: u64 = 2;
 /// A rover that does not say what it `produces` is taken to fill one part in this many of its disk a day.
 const UNDECLARED_SHARE: u64 = 8;
 /// At most one part in this many of a disk is kept for the results that its plans have yet to make.
-pub(super) const AWAITED_SHARE: u64 = 2;
+const AWAITED_SHARE: u64 = 2;
 /// A node that has had to turn a pack of its own away keeps room for this many like it.
 const LIKE_PACKS: u64 = 16;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
@@ -41,7 +40,6 @@ pub struct Disk {
     /// The estimated size of the results that have yet to come home to this node.
     awaited_bytes: u64,
     shortages: Shortages,
-    pub(super) yielding: Yielding,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
 }
@@ -179,11 +177,10 @@ impl Storage {
         self.awaited_room(cx).saturating_sub(self.capacity(cx) / RESULTS_SHARE)
     }
 
-    /// What an archive keeps free of data that is safe elsewhere, since that is dear to hand back. It takes
+    /// What an archive keeps free of data that is safe elsewhere, since it can hand none back. It takes
     /// no token for what it is sent within this room, so each delivery or fetch can make way for the next.
     fn kept_for_requests(&self, cx: &Context) -> u64 {
-        let bytes = self.disk.yielding.bytes.max(self.capacity(cx) / REQUESTS_SHARE);
-        if cx.spec().role == Role::Archive { bytes } else { 0 }
+        if cx.spec().role == Role::Archive { self.capacity(cx) / REQUESTS_SHARE } else { 0 }
     }
 
     /// Whether what drains from here to that node may take the room that it keeps for other uses, lest
@@ -221,12 +218,6 @@ impl Storage {
             && self.custody.highest_role() == Role::Archive
             && cx.spec().role != Role::Archive;
         if is_kept { cx.fleet.node(node).storage_bytes / ARCHIVES_SHARE } else { 0 }
-    }
-
-    /// How much of it is closed to what an archive hands back, which must leave a way for its repairs.
-    pub fn closed_to_yielded(&self, cx: &Context, node: NodeId) -> u64 {
-        let bytes = if cx.fleet.is_relay(node) { cx.fleet.node(node).storage_bytes } else { 0 };
-        bytes / (2 * ARCHIVES_SHARE)
     }
 
     /// A quick answer for the usual lander, which is far from full.

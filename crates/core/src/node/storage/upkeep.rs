@@ -60,19 +60,15 @@ impl StorageMut<'_> {
     /// Offers its copy tokens to others, while it needs their room for results.
     pub(super) fn shed_tokens(&mut self) {
         if self.storage.is_crowded_out(self.cx) {
-            for pack in Vec::from_iter(self.kept_packs()) {
+            let in_memory = self.storage.shelf.packs().map(|stored| stored.manifest.id);
+            let packs = in_memory.chain(self.storage.shelf.stowed.inventory.packs.iter());
+            let is_kept =
+                |&pack: &PackId| self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(self.cx.me));
+            let packs: Vec<_> = packs.filter(is_kept).take(SHED_PACKS).collect();
+            for pack in packs {
                 self.review_pack(pack, false);
             }
         }
-    }
-
-    /// As many of the packs that this node keeps as it offers at a time.
-    pub(super) fn kept_packs(&self) -> impl Iterator<Item = PackId> {
-        let in_memory = self.storage.shelf.packs().map(|stored| stored.manifest.id);
-        let packs = in_memory.chain(self.storage.shelf.stowed.inventory.packs.iter());
-        let is_kept =
-            |&pack: &PackId| self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(self.cx.me));
-        packs.filter(is_kept).take(SHED_PACKS)
     }
 
     /// Sets the plan's results on their way to these new homes.
@@ -111,7 +107,6 @@ impl StorageMut<'_> {
         self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();
-        self.yield_tokens();
         self.review_holds();
         self.declare_spent();
         self.evict_spent_copies();

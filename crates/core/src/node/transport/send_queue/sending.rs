@@ -277,7 +277,6 @@ impl TransportMut<'_> {
         self.cx.habits.flood
             || !self.cx.suspects.is_secure(cell)
             || cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx)
-            || self.storage.yields(pack)
             || !label.is_results() && label.priority > DEFAULT_PRIORITY
             || self
                 .storage

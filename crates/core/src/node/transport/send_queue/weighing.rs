@@ -157,7 +157,6 @@ impl TransportMut<'_> {
             sound: self.cx.suspects.is_sound(cell),
             repair: self.goes_before_results(to, stored, cell),
             cramped_room: cell.keepers().find_map(|it| self.transport.cramped_room(self.cx, it)),
-            yielded: self.storage.yields(pack),
             leaving: leaving_until.is_some(),
             begun_by: self.transport.shipping.scans.begun_by(pack),
             lately_cached: peer.send_queue.lately_cached(pack),
@@ -201,8 +200,6 @@ impl TransportMut<'_> {
             && (cell.was_saved() || stored.waited(self.cx.now) > patience);
         let leaves = |closed| self.leaves_room(to, stored.usage.bytes, closed);
         is_in_danger && leaves(self.storage.closed_to_repairs(self.cx, to))
-            || self.storage.yields(stored.manifest.id)
-                && leaves(self.storage.closed_to_yielded(self.cx, to))
             || drains
                 && cell.kept_by(self.cx.me)
                 && self.storage.is_pressed_towards(self.cx, to)

@@ -9,7 +9,8 @@ use crate::{FAST, MB, Outcome, audited};
 const BY_RELAY: [[&str; 2]; 3] =
     [["lander-1", "relay-1"], ["lander-2", "relay-1"], ["relay-1", "archive-1"]];
 
-fn fetch(megabytes: u64, links: &[[&str; 2]]) -> Outcome {
+/// The landers get `later` more frames before the archive asks.
+fn fetch(later: u32, links: &[[&str; 2]]) -> Outcome {
     let script = Script::new().nodes("lander", 2, "storage = '1500 MB'\nslots = 1");
     let script = script.nodes("relay", 1, "storage = '1 GB'");
     let mut world = script.nodes("archive", 1, "storage = '1 GB'").start();
@@ -29,10 +30,15 @@ fn fetch(megabytes: u64, links: &[[&str; 2]]) -> Outcome {
         world.put_now(lander, &format!("raw/{item}"), 10 * MB)?;
     }
     world.run_for(6 * HOUR)?;
-    let drained = (0..90).filter(|item| has(&world, &format!("raw/{item}"))).count() as u64;
-    assert!(10 * drained + megabytes > 1000, "the archive took only {drained}");
-    world.put_now(lander, "map", megabytes * MB)?;
+    let drained = (0..90).filter(|item| has(&world, &format!("raw/{item}"))).count();
+    assert!(drained > 60, "the archive took only {drained}");
+    world.put_now(lander, "map", 400 * MB)?;
     world.run_for(6 * HOUR)?;
+    for item in 0..later {
+        // A full lander may refuse the last ones.
+        _ = world.put_now(lander, &format!("later/{item}"), 10 * MB);
+        world.run_for(10 * MINUTE)?;
+    }
     world.command(archive, Command::FetchAt(9, vec!["map".into()]))?;
     assert!(world.wait_for(16 * HOUR, |world| has(world, "map"))?, "the map did not come");
     audited(world);
@@ -40,23 +46,19 @@ fn fetch(megabytes: u64, links: &[[&str; 2]]) -> Outcome {
 }
 
 #[test]
-fn an_archive_makes_room_by_way_of_a_relay() -> Outcome {
-    fetch(400, &BY_RELAY)
-}
-
-#[test]
-fn an_archive_makes_room_on_the_two_landers_that_it_meets() -> Outcome {
-    fetch(400, &[["lander-1", "archive-1"], ["lander-2", "archive-1"]])
+fn an_archive_gets_a_large_map_while_the_landers_have_room() -> Outcome {
+    fetch(0, &BY_RELAY)?;
+    fetch(0, &[["lander-1", "archive-1"], ["lander-2", "archive-1"]])
 }
 
 #[test]
 #[should_panic(expected = "the map did not come")]
-fn known_issue_an_archive_that_meets_only_one_lander_makes_room() {
-    fetch(400, &[["lander-1", "archive-1"]]).unwrap();
+fn known_issue_an_archive_gets_a_large_map_from_nearly_full_landers() {
+    fetch(68, &BY_RELAY).unwrap();
 }
 
 #[test]
 #[should_panic(expected = "the map did not come")]
-fn known_issue_an_archive_clears_over_half_of_its_disk() {
-    fetch(520, &[["lander-1", "archive-1"], ["lander-2", "archive-1"]]).unwrap();
+fn known_issue_an_archive_gets_a_large_map_from_the_only_lander_that_it_meets() {
+    fetch(0, &[["lander-1", "archive-1"]]).unwrap();
 }
