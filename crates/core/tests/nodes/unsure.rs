@@ -1,5 +1,7 @@
 //! A run whose host cannot rule out a failed write counts only once an equal run confirms it.
 
+use std::sync::Arc;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Event, Staged};
 use corvid_core::needs::Needs;
@@ -7,7 +9,7 @@ use corvid_core::node::inspect::{Stage, Wait};
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 
-use crate::bench::{Bench, Disk, NODES};
+use crate::bench::{Bench, Disk, KIND, NODES};
 use crate::{block, plan};
 
 /// A task that starts on node 5 once that has `raw/go`. Every node's runs are unsure.
@@ -278,4 +280,51 @@ fn a_node_settles_its_own_runs_once_the_only_other_host_is_retired() {
     assert!(!bench.run_until(|it| it.finals.contains(&task)));
     bench.command(0, corvid_core::io::Command::Retire(NodeId(4))).unwrap();
     assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn a_node_settles_its_own_runs_if_no_other_has_the_program() {
+    let (mut bench, task) = waiting(None);
+    Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().absent = true;
+    (0..5).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    bench.link_all();
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn a_bystander_with_an_old_fleet_file_lets_no_node_settle_its_own_runs() {
+    let (mut bench, task) = waiting(None);
+    let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
+    kind.needs.nodes = Some(vec![NodeId(5)]);
+    bench.restart(4, bench.hosts[4].disk.clone());
+    (0..4).for_each(|node| bench.cut(node, 5));
+    bench.put(5, "raw/go", "go");
+    assert_eq!([false, true].map(|is_cut| run(&mut bench, is_cut)), [5; 2]);
+    bench.link(4, 5);
+    assert!(!bench.run_until(|it| !it.hosts[5].jobs.is_empty()), "it makes a third run");
+    bench.link_all();
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn an_unconfirmed_result_is_not_announced_while_a_mismatch_in_its_input_can_be_settled() {
+    let mut bench = Bench::new();
+    (bench.slow_jobs, bench.unsure) = (true, (0..NODES).collect());
+    bench.link_all();
+    let here = |it| BlockDef { near: Some("node-5".into()), deliver: vec!["node-5".into()], ..it };
+    let reader = BlockDef { verify: true, ..block("u", 1, &["t/1"], false) };
+    bench.submit(0, &plan(0..3, vec![here(block("t", 1, &["raw/go"], false)), here(reader)]));
+    bench.drain();
+    (0..5).for_each(|node| bench.cut(node, 5));
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    while bench.run_until(|it| !it.hosts[5].jobs.is_empty()) {
+        bench.finish(5, false);
+    }
+    assert!(bench.runs.len() >= 3, "the reader has not run");
+    assert_eq!(bench.delivered, []);
 }

@@ -10,6 +10,7 @@ mod panels;
 mod results;
 mod seating;
 mod selection;
+mod sole_hosts;
 mod witness;
 
 use std::collections::BTreeSet;

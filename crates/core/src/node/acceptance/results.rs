@@ -327,14 +327,14 @@ impl AcceptanceMut<'_> {
         can_be_read && is_accepted
     }
 
-    /// Whether it was built, at any depth, on an open task whose runs differ. Its second run may then never come.
+    /// Whether it was built, at any depth, on a flagged task that cannot finish. Its second run may then never come.
     fn rests_on_dispute(&self, made: &Lineage) -> bool {
         let mut left = Vec::from_iter(made.provisional.iter().map(|it| it.task));
         let mut seen = BTreeSet::new();
         while let Some(task) = left.pop().filter(|_| self.acceptance.knows_of_dispute) {
             if self.cx.is_closed(task) || !seen.insert(task) {
                 continue;
-            } else if self.lookup().is_flagged(task) {
+            } else if self.lookup().is_flagged(task) && self.is_at_dead_end(task) {
                 return true;
             }
             for input in self.plans.plan_of(task).iter().flat_map(|it| it.plan.inputs(task.index)) {

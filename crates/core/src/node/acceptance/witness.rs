@@ -4,10 +4,10 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use super::backing::Backing;
-use crate::ids::PlanId;
+use crate::ids::{PlanId, TaskId};
 use crate::io::{Effect, Notice};
 use crate::ledger::findings::Findings;
-use crate::ledger::task::{Marks, Motion, TaskCell, is_result};
+use crate::ledger::task::{Motion, TaskCell, is_result};
 use crate::ledger::timing::Timing;
 use crate::ledger::voting::Voter;
 use crate::ledger::{BatchId, guards};
@@ -48,26 +48,10 @@ impl AcceptanceMut<'_> {
         }
     }
 
-    /// Lets a node settle a difference between its own runs, if no other node may run the task.
-    fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let mut facts = Vec::new();
-        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
-            let Some(run) = cell.run_without_arbiter() else { continue };
-            let Some(known) = self.plans.get(&plan) else { return };
-            for (tasks, block) in known.plan.by_block(tasks) {
-                if self.cx.hosts(block.demand(&self.cx.fleet)).eq([run.start.node]) {
-                    facts.push((tasks, TaskCell::run(run, 0, Marks::SOLE_HOST)));
-                }
-            }
-        }
-        for (tasks, fact) in facts {
-            self.cx.ledger.add_to_tasks(plan, tasks, fact);
-        }
-    }
-
     /// Votes on the dead ends that no change of a task brings about: those of a new fleet file, a
     /// retirement or a node that is given up for gone. Nor does any such change end a wait for sweeps.
     pub fn review_dead_ends(&mut self) {
+        self.review_sole_hosts();
         let takes_part = |&(plan, known): &(PlanId, &Known)| {
             let terms = self.cx.ledger.terms_of(plan);
             known.header.homes.contains(&self.cx.me)
@@ -93,6 +77,17 @@ impl AcceptanceMut<'_> {
             self.vote_and_count(plan, tasks, true);
         }
         self.review_contests(rivals);
+    }
+
+    /// Whether the task seems unable to finish.
+    pub(super) fn is_at_dead_end(&self, task: TaskId) -> bool {
+        let block = self.plans.plan_of(task).map(|known| known.plan.block(task.index));
+        let terms = self.cx.ledger.terms_of(task.plan);
+        let mut case = Case { block, base: None };
+        if let Some(base) = terms.and_then(|terms| terms.base.as_ref()) {
+            case.base = Some((base, task));
+        }
+        self.cx.ledger.task(task).is_some_and(|cell| self.chances().dead_end(case, cell).is_some())
     }
 
     fn chances(&self) -> Chances {

@@ -248,10 +248,20 @@ impl Chances {
         let mut runners = self.fleet.ids().filter(|&id| self.fleet.node(id).slots > 0).peekable();
         // A fleet with no slots at all is waiting for more nodes.
         runners.peek()?;
+        // A node that turns out to be the only host will mark its run so.
+        let mark = cell.run_without_arbiter().map(|run| TaskCell::run(run, 0, Marks::SOLE_HOST));
+        let marked = after(cell, mark);
+        let may_settle = |node| {
+            !cell.has_had_say(node, verify)
+                || marked.as_ref().is_some_and(|it| {
+                    it.may_repeat_on(node, verify)
+                        || it.results().any(|run| it.suffices(run, verify))
+                })
+        };
         let has_host = has_stranger
-            || runners.filter(is_left).any(|node| {
-                demand.is_none_or(|demand| demand.fits(node)) && !cell.has_had_say(node, verify)
-            });
+            || runners
+                .filter(is_left)
+                .any(|node| demand.is_none_or(|demand| demand.fits(node)) && may_settle(node));
         if cell.flagged() {
             // A claim gives up on a run that is not saved, and its node may then run the task again.
             let is_settled = results().all(|run| run.marks.has(Marks::SAVED));
