@@ -39,3 +39,5 @@ A second model, which wrote none of them, judged these from the diffs up to 0361
 | `known-mismatch-not-flagged`, `withdraw-advice-hits-other-plan`, the divided fleet of 0.4.0, the pin in a letter, the order for a losing id, the frame that rots after an upgrade | More cases or assertions | As strict, or stricter |
 | The lander that meets only rovers, scratch files, semaphores, the very wide task | Fixed cases must now pass | As strict |
 | The used fleet of 0.5.0, and `so_do_nodes_on_a_far_link` | A file's date, and a stated round trip | As strict |
+
+Of those that were eased, `sweeps_end`, the stand-in's page, the comparison of programs and three tests of `findings.rs` have been restored as advised.

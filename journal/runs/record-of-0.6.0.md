@@ -73,15 +73,15 @@ Another model made these at d5aee4c0. None lost saved data.
 
 ### The four disputed checks, and `churn`
 
-A further model judged these on the code of d41eeb1d. It saw all four alarms again, with seeds 801, 802 and 804. None was the product's bug.
-Each check was replaced, and `doctor.py` has nine forgeries for the new rules. `countermand` and `leap` are now in `all`.
+A further model judged these on the code of d41eeb1d. It saw all four alarms again, with seeds 801, 802 and 804. Three were not the product's bugs.
+Those checks were replaced, and `doctor.py` has six forgeries for the new rules. `countermand` and `leap` are now in `all`.
 
 | What | Verdict | The rule now |
 | --- | --- | --- |
 | `crossed_orders_settle` | Wrong: a revision cancels the task that it replaces | After last retries, exactly one version of the task is alive, and it may be a successor only if the record has a revision. After last cancels, no version waits |
 | `repeats_wait` | Wrong: it took mission time to pass evenly | The record has each change of speed, and the check counts mission seconds, with the same margin |
 | `answers_last` | Wrong for `empty`, which [the manual](../../docs/api.md) makes null on a node without the result | `empty_is_true` judges that value. A node that serves an accepted result must give it, true to the bytes. No two answers for one state of a task may differ in it |
-| `sweeps_end` | Wrong for a lone lander, whose rover still lacks a second acknowledgment. The manual says only that the rovers keep such data, and should say that the lander does too | That lander may keep as many reclaimable bytes as it has of released raw data that a rover also keeps, and none more. Every other node must have none |
+| `sweeps_end` | Thought wrong for a lone lander. Another model rejected the excuse, and it is [an open bug](../bugs/lone-lander-keeps-reclaimable-data.md) | Unchanged |
 | `leap` | The load was at fault too. Plans that were made during a leap got periods of sols, and later clocks and newcomers lost the leap's offset | Both are mended |
 | `churn` with small results | A needless easing, as far as one run shows | Its results have 300 kB. Seed 806 was clean with them on landers of 30 MB. The record still cannot tell when a whole fleet is full |
 

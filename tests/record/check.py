@@ -1022,16 +1022,9 @@ def latest_is_last_file(r: Record) -> Violations:
 
 @check
 def sweeps_end(r: Record) -> Violations:
-    """A lone lander keeps released raw data while a rover does, since that rover has yet to get two acknowledgments."""
-    stations = [node for node in r.live if not node.startswith("rover")]
     for event in r.ops["usage"]:
-        undrained = sum(
-            size
-            for name, size, keepers in event.get("raw", [])
-            if stations == [event["node"]] and r.released(name) and set(keepers) - set(stations)
-        )
         if (
-            event.get("got", {}).get("reclaimable_bytes", 0) > undrained
+            event.get("got", {}).get("reclaimable_bytes")
             and r.end["quiet"]
             and (r.ops["retire"] or set(r.live) >= set(r.begin["nodes"]))
         ):

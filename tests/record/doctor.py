@@ -282,12 +282,6 @@ def leap(scale: int) -> Forgery:
     return lambda e: (early_repeat(e), add(event("scale", 5.2, scale=scale), event("scale", 5.7, scale=1))(e))
 
 
-def unswept(size: int = 100, keeper: str = "rover-1", live: tuple[str, ...] = ()) -> Forgery:
-    usage = event("usage", 51, got={"reclaimable_bytes": size, "awaited": []}, raw=[["raw/0", 100, [keeper]]])
-    release = event("release", 9, names=["raw/0"], got={})
-    return lambda e: (e["end"].update(live=[*NODES, *live]), add(usage, release)(e))
-
-
 # For these checks, a sound addition to the record and one that differs from it in one value.
 PAIRS = {
     "two_copies_throughout": [add(event("census", 10, names=3, short=short)) for short in ({}, {"raw/0": ["rover-1"]})],
@@ -331,9 +325,6 @@ RULES = {
     ("crossed_orders_settle", "no revision"): [replaced("accepted"), replaced("accepted", is_revised=False)],
     ("crossed_orders_settle", "a cancel is lost"): [replaced(it, last="cancel") for it in ("cancelled", "waiting")],
     ("repeats_wait", "a short leap"): [leap(120), leap(110)],
-    ("sweeps_end", "a byte too many"): [unswept(), unswept(size=101)],
-    ("sweeps_end", "no rover keeps it"): [unswept(), unswept(keeper="lander-1")],
-    ("sweeps_end", "a second lander"): [unswept(), unswept(live=("lander-2",))],
     ("earlier_use_met", "no event"): [add(event("owed", 5, nodes=NODES, events=[name])) for name in "ac"],
     ("earlier_use_met", "no plan"): [add(event("owed", 5, nodes=NODES, plans=[name])) for name in "pq"],
     ("rivals_settle", "both sides vanish"): [rivals("xy", "ambiguous", "xy"), rivals("xy", None, "")],

@@ -750,12 +750,6 @@ class Load(ABC):
             "usage",
             node,
             lambda: {**self.c.get(node, "usage")["answer"], "folders": None},
-            raw=[
-                [row["name"], row["size"], [it["node"] for it in pack["keepers"]]]
-                for row in rows
-                if row["origin"] == "raw"
-                for pack in row["packs"]
-            ],
         )
         self.call("flags", node, lambda: self.c.rows(node, "flags", limit=7))
 

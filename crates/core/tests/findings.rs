@@ -46,11 +46,15 @@ fn cut_all(bench: &mut Bench) {
     }
 }
 
-/// Only the home knows that the task is decided, and only one other node of a term that it has
+/// Only the home and the `decider` know that the task is decided, and only one other node of a term that it has
 /// proposed while the home was away. The nodes before the `first` have met nobody.
-fn accepted_behind_a_proposal(bench: Bench, first: usize) -> (Bench, TaskId, usize) {
+fn accepted_behind_a_proposal(
+    bench: Bench,
+    first: usize,
+    decider: usize,
+) -> (Bench, TaskId, usize) {
     let (mut bench, task, proposer) = proposed_without_the_home(bench, first);
-    accept_on_the_home(&mut bench, task, "raw/go");
+    accept_on_the_home(&mut bench, task, "raw/go", decider);
     (bench, task, proposer)
 }
 
@@ -75,24 +79,37 @@ fn proposed_without_the_home(mut bench: Bench, first: usize) -> (Bench, TaskId, 
     (bench, task, proposer)
 }
 
-fn accept_on_the_home(bench: &mut Bench, task: TaskId, input: &str) {
-    bench.link(3, 4);
+/// Who decides, and after how many messages a contact ends. If node 4 decides, the home closes the task.
+fn cases(messages: usize) -> impl Iterator<Item = (usize, usize)> {
+    [HOME, 4].into_iter().flat_map(move |decider| (0..messages).map(move |it| (decider, it)))
+}
+
+fn accept_on_the_home(bench: &mut Bench, task: TaskId, input: &str, decider: usize) {
+    bench.link(3, if decider == HOME { 4 } else { HOME });
     bench.put(3, input, "go");
     let votes = |bench: &Bench| bench.hosts[3].node.ledger().task(task).unwrap().votes.len();
     assert!(bench.run_until(|bench| votes(bench) == 2));
     cut_all(bench);
-    bench.link(3, HOME);
-    while !is_decided(bench, HOME, task) {
-        assert!(bench.deliver(3, HOME) || bench.deliver(HOME, 3));
+    bench.link(3, decider);
+    while !is_decided(bench, decider, task) {
+        assert!(bench.deliver(3, decider) || bench.deliver(decider, 3));
     }
     cut_all(bench);
-    assert!((0..HOME).all(|node| !is_decided(bench, node, task)));
+    assert!((0..NODES).all(|node| node == decider || !is_decided(bench, node, task)));
+    if decider != HOME {
+        bench.link(decider, HOME);
+        while !is_closed(bench, HOME, task) {
+            assert!(bench.deliver(decider, HOME) || bench.deliver(HOME, decider));
+        }
+        cut_all(bench);
+    }
+    assert!((0..HOME).all(|node| !is_closed(bench, node, task)));
 }
 
 #[test]
 fn a_task_is_accepted_though_its_home_is_lost_as_it_testifies() {
-    for heard in 0..12 {
-        let (mut bench, task, proposer) = accepted_behind_a_proposal(Bench::new(), 0);
+    for (decider, heard) in cases(12) {
+        let (mut bench, task, proposer) = accepted_behind_a_proposal(Bench::new(), 0, decider);
         // The contact ends after so many of the proposer's messages.
         bench.link(proposer, HOME);
         for _ in 0..heard {
@@ -142,9 +159,9 @@ fn testify_to_the_stranger_and_go(bench: &mut Bench, task: TaskId, proposer: usi
 /// The stranger asks for the plan's tasks a round trip after it is sent the testimony.
 #[test]
 fn so_it_is_in_a_large_fleet_if_only_a_stranger_to_its_plan_hears_the_testimony() {
-    for heard in 0..24 {
+    for (decider, heard) in cases(24) {
         let bench = large_fleet_with_a_stranger();
-        let (mut bench, task, proposer) = accepted_behind_a_proposal(bench, 1);
+        let (mut bench, task, proposer) = accepted_behind_a_proposal(bench, 1, decider);
         testify_to_the_stranger_and_go(&mut bench, task, proposer, heard);
         bench.link_among(0..HOME);
         bench.run_until(|bench| is_closed(bench, proposer, task));
@@ -156,7 +173,7 @@ fn so_it_is_in_a_large_fleet_if_only_a_stranger_to_its_plan_hears_the_testimony(
 
 #[test]
 fn and_if_the_proposer_does_not_know_the_plan_either() {
-    for heard in 0..24 {
+    for (decider, heard) in cases(24) {
         let (mut bench, _, proposer) = proposed_without_the_home(large_fleet_with_a_stranger(), 1);
         let mut later = PlanDef { name: "later".into(), ..plan() };
         (later.blocks[0].name, later.blocks[0].inputs) = ("u".into(), vec!["raw/u".into()]);
@@ -174,7 +191,7 @@ fn and_if_the_proposer_does_not_know_the_plan_either() {
         bench.link(3, HOME);
         assert!(bench.run_until(|it| it.hosts[3].node.ledger().task(task).is_some()));
         cut_all(&mut bench);
-        accept_on_the_home(&mut bench, task, "raw/u");
+        accept_on_the_home(&mut bench, task, "raw/u", decider);
         testify_to_the_stranger_and_go(&mut bench, task, proposer, heard);
         bench.link_among(0..3);
         let end = bench.now + HOUR;

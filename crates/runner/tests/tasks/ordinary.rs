@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::descendants::pid;
 use crate::job::job;
-use crate::rig::{Rig, bash, bytes, doubt, every_layout, is_given_up, is_named, processes_under};
+use crate::rig::{Rig, bash, bytes, doubt, every_layout, is_named, processes_under};
 
 /// Under `set -e -o pipefail`, each fails if one of its processes is killed.
 const CAREFUL: [&str; 14] = [
@@ -58,7 +58,7 @@ const DISTURBANCES: [(&[Signal], bool); 5] = [
 /// A pool waits for good for a worker that was killed. To stop a run early only leaves less to check.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A little less than the standstill for which a warden gives a run up.
-const STANDSTILL: Duration = Duration::from_secs(4);
+const STANDSTILL: Duration = Duration::from_millis(4800);
 
 pub fn by_hand(program: &Kind) -> Vec<u8> {
     let (words, folder) = (program.command.as_ref().unwrap(), TempDir::new().unwrap());
@@ -86,9 +86,9 @@ async fn disturb(rig: &Rig, signals: &[Signal], which: u8) {
     }
 }
 
-/// Makes a run again only if it was given up while this process, too, stood still.
+/// Makes a run again only if it was given up as paused while this process, too, stood still.
 async fn despite_standstills(run: impl AsyncFn() -> Outcome) -> Outcome {
-    loop {
+    for _ in 0..3 {
         let (mut running, mut stood_still) = (pin!(run()), false);
         let mut woken = Instant::now();
         let outcome = loop {
@@ -99,11 +99,13 @@ async fn despite_standstills(run: impl AsyncFn() -> Outcome) -> Outcome {
                 break outcome;
             }
         };
-        if !(stood_still && is_given_up(&outcome)) {
+        let was_paused = matches!(&outcome, Outcome::Aborted(corvid_runner::Error::Host(cause)) if cause.contains("the run was paused"));
+        if !(stood_still && was_paused) {
             return outcome;
         }
         eprintln!("the host stood still: {outcome:?}");
     }
+    panic!("the host stood still in each of three runs")
 }
 
 pub async fn programs_give_what_they_do_by_hand_or_no_sure_result_however_they_are_disturbed() {

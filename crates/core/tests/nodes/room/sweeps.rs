@@ -513,3 +513,18 @@ fn the_part_of_a_released_pack_that_had_arrived_goes_within_a_silence() {
     assert!(has_part(&bench));
     assert!(bench.run_until(|it| !has_part(it)));
 }
+
+#[test]
+#[should_panic(expected = "it stays reclaimable")]
+fn known_issue_a_lone_lander_deletes_what_it_calls_reclaimable() {
+    let mut bench = Bench::new();
+    std::sync::Arc::make_mut(&mut bench.fleet).nodes[1].role = corvid_core::fleet::Role::Rover;
+    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    bench.link_all();
+    bench.put(2, "a", "a");
+    pass(&mut bench, HOUR);
+    assert!(has(&bench, 0, "a"));
+    release(&mut bench, "a");
+    pass(&mut bench, 5 * HOUR);
+    assert_eq!(bench.reclaimable_bytes(0), 0, "it stays reclaimable");
+}

@@ -10,7 +10,7 @@ use crate::names::near;
 const STAND_IN: usize = 4;
 
 /// Whether it ends with the scribes' page. It may have had a copy while one of two results was accepted.
-fn gets_the_whole_page(had_copy: bool) -> bool {
+fn gets_the_whole_page(had_copy: bool, restarts: bool) -> bool {
     let mut bench = Bench::new();
     Arc::make_mut(&mut bench.fleet).nodes[STAND_IN].role = Role::Lander;
     (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
@@ -32,6 +32,8 @@ fn gets_the_whole_page(had_copy: bool) -> bool {
             bench.handle(STAND_IN, Event::Disk { metadata_bytes: 0, free_bytes });
         }
         assert!(bench.hosts[STAND_IN].disk.contains_key(&page));
+    }
+    if restarts {
         bench.restart(STAND_IN, bench.hosts[STAND_IN].disk.clone());
         bench.link_all();
     }
@@ -49,6 +51,8 @@ fn gets_the_whole_page(had_copy: bool) -> bool {
 
 #[test]
 fn it_asks_for_a_page_of_which_it_has_only_some_lines() {
-    assert!(gets_the_whole_page(false));
-    assert!(gets_the_whole_page(true), "a part of the page passes for all");
+    assert!(gets_the_whole_page(false, false));
+    for restarts in [false, true] {
+        assert!(gets_the_whole_page(true, restarts), "a part of the page passes for all");
+    }
 }
