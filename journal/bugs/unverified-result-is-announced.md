@@ -11,3 +11,5 @@
 **Test.** `an_unconfirmed_result_is_not_announced_while_a_mismatch_in_its_input_can_be_settled` in crates/core/tests/nodes/unsure.rs.
 
 **Cost.** The event comes later for a result whose input does end disputed.
+
+**What it leaves.** That event is still of an unconfirmed result, for which the manual has no exception. `a_lone_result_on_a_disputed_input_is_announced` requires it.
