@@ -122,14 +122,25 @@ impl Node {
         for (old, tasks) in plan.def().revision().into_iter().flat_map(|it| it.replaced()) {
             self.plans_mut().replace(old, tasks);
         }
+        let keeps_the_lead = header.homes.contains(&self.cx.me)
+            && plan.def().revision().is_some_and(|it| self.was_moved_here(it.of));
         self.plans_mut().launch(id, plan, &bytes, header);
         self.plans_mut().note_submitted(id, home);
+        if keeps_the_lead {
+            self.plans_mut().take_over(id)?;
+        }
         if let Some(repeat) = repeat {
             self.plans_mut().make_repeats(repeat.standing);
         }
         self.cx.push_soon();
         self.settle();
         Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
+    }
+
+    /// Whether this node leads the plan by a planner's order.
+    fn was_moved_here(&self, plan: PlanId) -> bool {
+        self.cx.ledger.takeovers(plan).of(self.cx.me).is_some_and(|it| it.ordered)
+            && self.plans.homes_of(&self.cx, plan).first() == Some(&self.cx.me)
     }
 
     /// A revision also has the homes of the plan that it corrects, unless it changes `home`, and those

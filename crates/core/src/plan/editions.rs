@@ -114,7 +114,8 @@ impl Plan {
                 lacking += usize::from(supply == Supply::Lacking);
                 inputs.push((supply == Supply::Here).then_some(name));
             }
-            let (shown, findings) = inputs.split_at(self.block(task).shown_inputs() as usize);
+            let telling = &inputs[..self.block(task).telling_inputs() as usize];
+            let (shown, findings) = telling.split_at(self.block(task).shown_inputs() as usize);
             if findings.contains(&None) {
                 continue;
             }
@@ -162,6 +163,9 @@ impl Plan {
             let inputs = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(renamed)));
             let mut block = self.spell_out(task, &renamed(&self.name(task)), &inputs, fleet);
             block.keys.retain(|key| !matches!(key, BlockKey::Editions(_)));
+            if inputs.last() == Some(&None) {
+                block.keys.retain(|key| !matches!(key, BlockKey::PriorityFrom(_)));
+            }
             // The inputs are on the node that makes the edition, wherever the planner expected them.
             block.near = None;
             block.kind_version.clone_from(&self.block(task).kind_version);
@@ -201,7 +205,7 @@ impl Plan {
                     && (source.block(maker).editions().is_some() || own(&input).is_some())
                 {
                     open.push(maker);
-                } else {
+                } else if position < source.block(full).telling_inputs() {
                     coverage.lacks.insert(input);
                 }
             }

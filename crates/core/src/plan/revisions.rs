@@ -8,6 +8,7 @@ mod drafting;
 mod reading;
 mod redo;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,7 +103,7 @@ pub enum Health {
     Done,
     /// Its result may have been deleted after a release, and can be made again.
     Gone,
-    /// Its result is released, and a search has shown that no node has it.
+    /// It is gone, and a search has shown that no node has it.
     Lost,
     /// It has failed, or is flagged or withdrawn.
     Broken,
@@ -309,16 +310,16 @@ impl<'p> Versions<'p> {
             BTreeMap::from_iter(self.plans.iter().map(|&(id, plan)| (id, (plan, plan.tags()))));
         while let Some(task) = open.pop() {
             let Some((plan, tags)) = plans.get(&task.plan) else { continue };
-            for (position, input) in (0..).zip(plan.inputs(task.index)) {
+            let written = LazyCell::new(|| self.inputs_as_written(task, plan));
+            for (position, input) in plan.inputs(task.index).into_iter().enumerate() {
                 for &id in makers.get(&task.plan).into_iter().flatten() {
                     let Some((maker, _)) = plans.get(&id) else { continue };
                     let Some(index) = maker.producer(&input) else { continue };
                     let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
                     // A planner may name one version on purpose.
                     let is_named = || {
-                        !tags.contains(tag)
-                            || plan.is_follower(task.index)
-                                && self.names(task, plan, position, &input)
+                        (!tags.contains(tag) || plan.is_follower(task.index))
+                            && written[position] == input
                     };
                     if !tag.is_empty() && input.ends_with(tag) && is_named() {
                         continue;

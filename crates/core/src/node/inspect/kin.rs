@@ -124,7 +124,7 @@ impl Inspector<'_> {
             };
             Some(state)
         };
-        let gone = file.map_or_else(Vec::new, |_| self.gone_of(&found));
+        let gone = file.map_or_else(Vec::new, |file| self.gone_of(&found, file));
         Some(Kin {
             first,
             revisions,

@@ -182,26 +182,39 @@ impl Plans {
 }
 
 impl PlansMut<'_> {
+    fn trades_with(&self, node: NodeId) -> bool {
+        self.transport.peers().get(&node).is_some_and(|peer| peer.load.is_some())
+    }
+
+    fn has_buyer(&self) -> bool {
+        self.cx.fleet.ids().any(|it| self.cx.fleet.node(it).slots > 0 && self.trades_with(it))
+    }
+
+    /// The home for which tokens are minted. A revision inherits homes that may be out of contact.
+    fn home_for_tokens(&self, known: &Known) -> NodeId {
+        let keeps_them = known.plan.def().revision().is_some()
+            && known.header.homes.contains(&self.cx.me)
+            && !self.trades_with(known.home)
+            && self.has_buyer();
+        if keeps_them { self.cx.me } else { known.home }
+    }
+
     /// Who gets the tokens that this node cannot use: the home if it can run or sell work, or else a
     /// node with slots.
-    fn stand_in(&self, known: &Known) -> NodeId {
+    fn stand_in(&self, known: &Known, home: NodeId) -> NodeId {
         let fleet = &self.cx.fleet;
-        let has_buyer = known.home == self.cx.me
-            && fleet.ids().any(|it| {
-                fleet.node(it).slots > 0
-                    && self.transport.peers().get(&it).is_some_and(|peer| peer.load.is_some())
-            });
+        let has_buyer = home == self.cx.me && self.has_buyer();
         let can_use = |&node: &NodeId| {
             fleet.contains(node)
                 && !self.cx.is_retired(node)
                 && (fleet.node(node).slots > 0
-                    || node == known.home && (has_buyer || fleet.role(node) == Role::Lander))
+                    || node == home && (has_buyer || fleet.role(node) == Role::Lander))
         };
         let mut others = Vec::from_iter(fleet.ids());
         others.sort_by_key(|&node| {
             (!known.header.witnesses.contains(&node), fleet.role(node) != Role::Lander)
         });
-        [known.home].into_iter().chain(others).find(can_use).unwrap_or(known.home)
+        [home].into_iter().chain(others).find(can_use).unwrap_or(home)
     }
 
     /// Mints the tokens that the ledger lacks, and gives the last of their leases.
@@ -216,7 +229,8 @@ impl PlansMut<'_> {
         // A repeat that is made ahead of time gets the leases that it would get when it begins.
         let wait = known.header.submitted.saturating_sub(view.now);
         let wait_s = (wait / SECOND).try_into().unwrap_or(u32::MAX);
-        let stand_in = self.stand_in(known);
+        let home = self.home_for_tokens(known);
+        let stand_in = self.stand_in(known, home);
         let (mut given, mut last) = (RangeMap::new(), None);
         for Cut { mut lot, tasks, leased_work, longest_runtime, anchored, hosts, rides } in cuts {
             if rides {
@@ -229,7 +243,7 @@ impl PlansMut<'_> {
             let is_idle = holder == self.cx.me && self.cx.spec().slots == 0;
             let holder = match is_idle {
                 // Any other node would send these back, to their inputs.
-                true if lot.has_inputs && lot.site.is_some() => known.home,
+                true if lot.has_inputs && lot.site.is_some() => home,
                 true => stand_in,
                 false => holder,
             };

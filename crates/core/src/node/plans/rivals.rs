@@ -158,7 +158,10 @@ impl PlansMut<'_> {
         });
         for (tasks, fact) in Vec::from_iter(given) {
             for tasks in self.plans.namesakes(plan, tasks, other) {
-                self.cx.ledger.apply(other, tasks, |_, it| it.takes_orders().then(|| fact.clone()));
+                // A replaced task passes them on to its successor.
+                self.cx.ledger.apply(other, tasks, |_, it| {
+                    (it.takes_orders() || it.is_replaced()).then(|| fact.clone())
+                });
             }
         }
     }

@@ -35,7 +35,7 @@ impl<'p> Versions<'p> {
     }
 
     /// Whether the task's planner wrote just this as its input at that position.
-    pub(super) fn names(&self, task: TaskId, plan: &'p Plan, position: u32, input: &str) -> bool {
+    fn names(&self, task: TaskId, plan: &'p Plan, position: u32, input: &str) -> bool {
         all_name(&self.origins(task, plan), position, input)
     }
 
@@ -43,15 +43,17 @@ impl<'p> Versions<'p> {
     fn origins(&self, task: TaskId, plan: &'p Plan) -> Vec<Version<'p>> {
         let redone = |Version { task, plan, .. }: &Version<'p>| {
             let name = plan.plain_name(task.index);
-            let old = name.strip_prefix(&plan.def.name)?.strip_prefix('/')?;
+            let old = plan.name_before_redo(&name)?;
             let plain_inputs = |plan: &Plan, task| {
                 Vec::from_iter(plan.inputs(task).iter().map(|it| self.plain(it).to_owned()))
             };
-            // Only its name and its inputs, which may be redone too, show that a task is a redo.
+            // Only its name, its work and its inputs, which may be redone too, show that a task is a redo.
             let inputs = plain_inputs(plan, task.index);
             let reads_alike = |old: &Version| {
                 let its = plain_inputs(old.plan, old.task.index);
                 its.len() == inputs.len()
+                    && old.plan.block(old.task.index).kind == plan.block(task.index).kind
+                    && old.plan.args_and_files(old.task.index) == plan.args_and_files(task.index)
                     && inputs.iter().zip(&its).all(|(new, old)| new.ends_with(old))
             };
             let mut versions = self.live(old).into_iter().chain(self.all(old));
@@ -67,6 +69,13 @@ impl<'p> Versions<'p> {
             name.strip_suffix(&revision.tag).filter(|_| plan.producer(name).is_some())
         });
         plain.unwrap_or(name)
+    }
+}
+
+impl Plan {
+    /// What this output of it stands for, if the plan is a redo.
+    pub fn name_before_redo<'n>(&self, output: &'n str) -> Option<&'n str> {
+        output.strip_prefix(&self.def.name)?.strip_prefix('/')
     }
 }
 

@@ -92,3 +92,19 @@ fn a_file_with_reordered_keys_is_one_plan_and_its_orders_go_by_name() {
     assert_ne!(winner, loser);
     assert_eq!(accepted, ["t/1/1", "t/2/1", "t/2/2"], "the file is two plans");
 }
+
+#[test]
+fn a_cancel_for_the_losing_id_reaches_a_revision_of_the_winner() {
+    let (mut bench, [winner, loser]) = apart();
+    give(&mut bench, loser, 1..2, Order::Cancel);
+    bench.link_among(0..5);
+    assert!(runs(&mut bench, winner, 0));
+    let mut file = bench.hosts[0].node.inspect(0).plan(winner).unwrap().def().clone();
+    file.blocks[0].args.push("other".into());
+    bench.hosts[0].node.revise(bench.now, winner, file).unwrap();
+    meet(&mut bench);
+    let revision = bench.hosts[0].node.inspect(0).plans_named("plan@r1")[0];
+    assert!(!runs(&mut bench, revision, 1), "the cancel stays with the plan that lost");
+    give(&mut bench, revision, 1..2, Order::Retry);
+    assert!(runs(&mut bench, revision, 1));
+}

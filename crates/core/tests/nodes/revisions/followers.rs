@@ -179,3 +179,48 @@ fn known_issue_a_followers_deleted_input_from_a_third_plan_is_made_again() {
     assert!(!is_done(&bench));
     assert!(bench.run_until(is_done), "the follower waits for the deleted result");
 }
+
+/// Revises the mesh, after the mask and the frame from which `rocks` was made are deleted.
+fn revise_beside_a_result_that_cannot_be_made_again() -> (Bench, PlanId) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(0, "raw/frame", "frame");
+    let p = bench.submit(0, &meshes("1"));
+    let file = small(
+        "q",
+        &[("mask", "", &[]), ("rocks", "", &["raw/frame", "mask"]), ("map", "", &["mesh", "mask"])],
+    );
+    let q = bench.submit(0, &file);
+    finish(&mut bench, [p, q]);
+    release_and_delete(&mut bench, "raw/frame");
+    release_and_delete(&mut bench, "mask");
+    revise(&mut bench, 0, p, meshes("2")).unwrap();
+    (bench, q)
+}
+
+#[test]
+fn a_followers_input_is_not_made_again_at_the_cost_of_an_accepted_result() {
+    let (bench, _) = revise_beside_a_result_that_cannot_be_made_again();
+    assert_eq!(stands_for(&bench, "rocks").unwrap(), "rocks");
+}
+
+#[test]
+#[should_panic(expected = "the map waits for the mask")]
+fn a_follower_runs_though_its_deleted_input_has_a_reader_that_cannot() {
+    let (mut bench, q) = revise_beside_a_result_that_cannot_be_made_again();
+    let is_done = |bench: &Bench| latest(bench, q).iter().all(|it| it.stage == Stage::Accepted);
+    assert!(bench.run_until(is_done), "the map waits for the mask");
+}
+
+#[test]
+fn a_node_that_took_a_plan_over_leads_its_revision() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let p = bench.submit(0, &meshes("1"));
+    finish(&mut bench, [p, p]);
+    bench.command(1, Command::TakeOver(p)).unwrap();
+    revise(&mut bench, 1, p, meshes("2")).unwrap();
+    let node = bench.hosts[1].node.inspect(0);
+    let revision = node.plan_state(node.plans_named("p@r1")[0]).unwrap();
+    assert_eq!(revision.homes, [NodeId(1), NodeId(0)]);
+}

@@ -67,3 +67,47 @@ fn a_corrected_file_keeps_a_named_version_whose_tag_another_input_is_given() {
     revise(&mut bench, 0, p, survey("3", "new")).unwrap();
     assert_eq!(inputs(&bench, "route")[0], second, "the named version is swapped");
 }
+
+/// `b/route` names a version of the map, and `route` has no argument.
+fn revise_under_a_namesake(argument: &str) {
+    let mut bench = Bench::new();
+    let file = |word| small("p", &[("map", word, &[]), ("route", "", &["map"])]);
+    let p = bench.submit(0, &file("1"));
+    revise(&mut bench, 0, p, file("2")).unwrap();
+    let second = current(&bench, "map");
+    bench.submit(0, &small("b", &[("b/route", argument, &[&second])]));
+    revise(&mut bench, 0, p, file("3")).unwrap();
+    assert_eq!(inputs(&bench, "b/route"), [second], "the named version is swapped");
+}
+
+#[test]
+fn a_task_that_is_only_named_like_a_redo_keeps_its_version() {
+    revise_under_a_namesake("other");
+}
+
+#[test]
+#[should_panic(expected = "the named version is swapped")]
+fn a_task_that_is_written_just_like_a_redo_keeps_its_version() {
+    revise_under_a_namesake("");
+}
+
+#[test]
+fn a_redo_that_crosses_a_second_revision_of_its_input_is_outdated() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let p = bench.submit(0, &survey("1", "old"));
+    revise(&mut bench, 0, p, survey("2", "old")).unwrap();
+    finish(&mut bench, [p, p]);
+    let file = Plan::new(survey("3", "old"), &bench.fleet).unwrap();
+    let crossing = bench.hosts[0].node.inspect(0).kin(p, Some(&file)).unwrap().revise(&file);
+    let q = bench.submit(0, &small("q", &[("route", "", &["map"])]));
+    redo(&mut bench, q, "b");
+    let is_current = |bench: &Bench| {
+        let node = bench.hosts[0].node.inspect(0);
+        let task = node.producer("b/route").unwrap();
+        node.ancestry([task.plan].into_iter()).check([task].into_iter()).is_ok()
+    };
+    assert!(is_current(&bench));
+    bench.submit(0, crossing.unwrap().plan.unwrap().def());
+    assert!(!is_current(&bench), "it passes for the latest");
+}

@@ -76,3 +76,23 @@ fn runs_with_and_without_the_input_of_their_priority_confirm_each_other() {
         assert!(!view.is_flagged(task) && view.choose("mesh/1", None).is_ok());
     }
 }
+
+#[test]
+fn a_gather_gets_an_edition_without_the_input_of_its_priority() {
+    use corvid_core::plan::{Occasion, Plan, Supply};
+
+    let mut bench = Bench::new();
+    let mut map = BlockDef { gather: true, ..block("map", 1, &["raw/1", "raw/2", "score"], false) };
+    map.keys.insert(BlockKey::PriorityFrom(Rating { field: "worth".into(), least: 5, most: 5 }));
+    let file = plan(0..4, vec![map]);
+    let occasion = Occasion { of: bench.submit(0, &file), number: 1, as_of: 0, age: 0 };
+    let source = Plan::new(file, &bench.fleet).unwrap();
+    for score in [Supply::Void, Supply::Lacking] {
+        let supply = |_, at: u32, _: &str| [Supply::Here, Supply::Lacking, score][at as usize];
+        let edition = source.edition(0..1, occasion, |_| true, supply, &bench.fleet).unwrap();
+        let edition = edition.expect("a priority decides whether it is made");
+        assert_eq!(edition.inputs(0), ["raw/1"]);
+        assert_eq!(edition.block(0).shown_inputs(), 1);
+        assert_eq!(Vec::from_iter(edition.coverage(0, &source).lacks), ["raw/2"]);
+    }
+}

@@ -2,17 +2,19 @@
 //!
 //! No node can tell that such a result is deleted everywhere. Making it again ends its readers' hold on it,
 //! so that is done only if nothing holds it and all that it is made of can be had. Any other is read as it
-//! is, and a [search](crate::node::seeking) shows if it is lost.
+//! is, and a [search](crate::node::seeking) shows if it is lost. All that is built on it is replaced too, so
+//! one of another plan is also left as it is if an accepted result among those could not be made again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::{PlanId, TaskId};
 use crate::node::inspect::Inspector;
-use crate::plan::Health;
+use crate::plan::{Health, Plan};
 
 impl Inspector<'_> {
-    /// The tasks of these plans that are [`Health::Gone`] or [`Health::Lost`].
-    pub(super) fn gone_of(&self, plans: &BTreeSet<PlanId>) -> Vec<(TaskId, Health)> {
+    /// The tasks of these plans that are [`Health::Gone`] or [`Health::Lost`]. A lost one that cannot be
+    /// made again counts as broken.
+    pub(super) fn gone_of(&self, plans: &BTreeSet<PlanId>, file: &Plan) -> Vec<(TaskId, Health)> {
         let plans = plans.iter().take_while(|_| !self.node.storage.releases().known.is_empty());
         let plans = Vec::from_iter(plans.filter_map(|&id| Some((id, self.plan(id)?))));
         let (mut gone, mut lost) = (BTreeMap::new(), Vec::new());
@@ -33,9 +35,18 @@ impl Inspector<'_> {
                 && !self.is_void(name)
                 && !self.node.plans.producers(name).any(|it| gone.contains_key(&it))
         };
-        let lacking = gone.iter().filter(|(task, plan)| plan.inputs(task.index).iter().any(lacks));
-        let mut lacking = Vec::from_iter(lacking.map(|(&task, _)| task));
+        let (mut lacking, mut relied_on) = (Vec::new(), BTreeSet::new());
+        for &(id, plan) in plans.iter().take_while(|_| !gone.is_empty()) {
+            let tasks = (0..plan.task_count()).filter(|&it| plan.inputs(it).iter().any(lacks));
+            lacking.extend(tasks.map(|index| TaskId { plan: id, index }));
+        }
         while let Some(task) = lacking.pop() {
+            if self.node.cx.ledger.task(task).is_none_or(|it| it.closed && !it.is_replaced()) {
+                lacking.extend(self.built_on(task, &mut relied_on).into_iter().filter(|it| {
+                    gone.get(it)
+                        .is_some_and(|plan| file.producer(&plan.plain_name(it.index)).is_none())
+                }));
+            }
             let name = gone.remove(&task).map(|plan| plan.name(task.index));
             let Some(name) = name.filter(|it| !self.is_void(it)) else { continue };
             for &(id, plan) in &plans {
@@ -44,8 +55,23 @@ impl Inspector<'_> {
                 });
             }
         }
-        let gone = gone.into_keys().map(|task| (task, Health::Gone));
-        gone.chain(lost.into_iter().map(|task| (task, Health::Lost))).collect()
+        let health = |task| if gone.contains_key(&task) { Health::Lost } else { Health::Broken };
+        let lost = lost.into_iter().map(|task| (task, health(task)));
+        gone.keys().map(|&task| (task, Health::Gone)).chain(lost).collect()
+    }
+
+    /// The tasks on which this one is built, at any depth, but for those that were `seen` before.
+    fn built_on(&self, task: TaskId, seen: &mut BTreeSet<TaskId>) -> Vec<TaskId> {
+        let (mut open, mut found) = (vec![task], Vec::new());
+        while let Some(task) = open.pop() {
+            for input in self.plan(task.plan).into_iter().flat_map(|it| it.inputs(task.index)) {
+                for maker in self.node.plans.producers(&input).filter(|&it| seen.insert(it)) {
+                    open.push(maker);
+                    found.push(maker);
+                }
+            }
+        }
+        found
     }
 
     fn may_be_deleted(&self, name: &str) -> bool {
