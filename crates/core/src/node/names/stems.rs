@@ -15,7 +15,6 @@ use smallvec::SmallVec;
 use crate::book::Part;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PackId};
-use crate::ledger::copies::PackCell;
 use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
@@ -156,23 +155,30 @@ impl NamesMut<'_> {
         let is_stop = self.is_last_stop(me);
         let is_other_stop =
             |it| it != me && (self.is_last_stop(it) || !is_stop) && !cx.suspects.is_silent(it);
-        if cx.fleet.nodes.len() <= FEW_KEEPERS || !cx.fleet.ids().any(is_other_stop) {
+        if !cx.fleet.ids().any(is_other_stop) {
             return;
         }
-        // On a rover, only what has outlasted any ordinary cut without reaching a lander.
-        let is_stranded = |stored: &Stored| {
-            let has_landed =
-                |cell: &PackCell| cell.keepers().any(|it| cx.fleet.role(it) > Role::Rover);
+        let may_rest_apart = |stored: &&Stored| {
+            let Some(cell) = cx.ledger.pack(stored.manifest.id) else { return is_stop };
+            let mut live = cell.keepers().filter(|&it| it == me || !cx.suspects.is_silent(it));
+            if is_stop {
+                return cx.fleet.nodes.len() > FEW_KEEPERS || live.count() < 2;
+            }
+            // On a rover, only what has outlasted any ordinary cut and is on no live lander.
             stored.waited(cx.now) > cx.fleet.silence
-                && cx.ledger.pack(stored.manifest.id).is_some_and(|cell| !has_landed(cell))
+                && live.all(|it| cx.fleet.role(it) == Role::Rover)
         };
         let undrained = self.storage.shelf().packs().filter(|it| it.undrained);
-        for stored in undrained.filter(|it| is_stop || is_stranded(it)) {
+        for stored in undrained.filter(may_rest_apart) {
             let pack = stored.manifest.id;
             self.names.stems.undrained.insert(pack, earlier.contains_key(&pack));
             if earlier.get(&pack) == Some(&false) {
                 self.names.rolls.review(pack);
             }
+        }
+        // In a large fleet, a rover would not hear the others' stems and rolls.
+        if !self.names.stems.undrained.is_empty() {
+            self.cx.sync.ferry();
         }
     }
 

@@ -93,6 +93,18 @@ fn data_that_never_reaches_a_lander_is_compared_too() {
 }
 
 #[test]
+fn so_is_data_whose_only_lander_has_gone_silent() {
+    let mut bench = Bench::new();
+    bench.link(0, 5);
+    bench.link(1, 2);
+    put_twice(&mut bench, [2, 5]);
+    bench.cut(0, 5);
+    link_in_a_row(&mut bench, &[2, 3, 4, 5]);
+    talk(&mut bench, 96);
+    assert_flagged(&mut bench, [2, 5]);
+}
+
+#[test]
 fn data_that_drains_costs_no_stem_and_names_that_tell_their_rover_no_roll() {
     let mut bench = Bench::new();
     link_in_a_row(&mut bench, &[0, 2, 3, 4, 5, 1, 0]);
