@@ -16,3 +16,5 @@
 `a_kind_that_has_its_output_only_in_a_variable_does_not_run` in crates/daemon/src/programs.rs failed without that.
 
 **Cost.** Such a kind's tasks wait until the fleet file is mended, even if its program meant the word as plain text. Results that were accepted before stay, and need a `redo`.
+
+**A third fix.** A tester saw the same with `{inputs}`. The bar now covers that and `{args}`. It leaves out `{checkpoint}`, since a run without one only starts afresh.

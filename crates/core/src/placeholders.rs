@@ -29,9 +29,12 @@ impl Kind {
         self.command.as_ref().is_some_and(|words| words.iter().all(|word| word != "{args}"))
     }
 
-    /// Whether only a variable has `{output}`. Its program would write to a scratch file of that name.
-    pub fn misplaces_output(&self) -> bool {
-        !self.mentions("{output}") && self.environment.values().any(|it| mentions(it, "{output}"))
+    /// A placeholder that only a variable has, so that results would be wrong. No node runs such a kind.
+    /// `{checkpoint}` is not among them, since a run without it only starts afresh.
+    pub fn misplaced(&self) -> Option<&'static str> {
+        LISTS.into_iter().chain(["{output}"]).find(|word| {
+            !self.mentions(word) && self.environment.values().any(|it| mentions(it, word))
+        })
     }
 
     /// A variable in which a placeholder would reach the program as text, and what to say of it.

@@ -166,8 +166,10 @@ impl Guard {
         {
             return Some(cause.into());
         }
-        if kind.misplaces_output() {
-            return Some("{output} is not filled in within `environment`; move it to `command`, and run `corvid init`".into());
+        if let Some(word) = kind.misplaced() {
+            return Some(format!(
+                "{word} is not filled in within `environment`; move it to `command`, and run `corvid init`"
+            ));
         }
         if let Err(cause) = Reach::of(kind).recall() {
             return Some(cause.to_string());
@@ -376,7 +378,9 @@ mod tests {
     fn a_kind_that_has_its_output_only_in_a_variable_does_not_run() {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("p"), "one").unwrap();
-        for (value, runs) in [("{output}", false), ("${output}", true), ("{args}", true)] {
+        let barred = ["{output}", "{inputs}", "{args}"].map(|it| (it, false));
+        for (value, runs) in barred.into_iter().chain([("${output}", true), ("{checkpoint}", true)])
+        {
             let kind = format!("[kind.k]\ncommand=['./p']\nenvironment={{OUT='{value}'}}");
             let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], &kind));
             let mut charter = Charter::parse(&source).unwrap();

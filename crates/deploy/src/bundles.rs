@@ -71,11 +71,13 @@ impl Bundles {
     }
 }
 
-/// Every version that it has a bundle for, the latest first.
+/// Every version that it has a bundle for and that nodes would run, the latest first.
 fn versions_in(charter: &Charter) -> Vec<(Earlier, String)> {
     let file: toml::Table = toml::from_str(&charter.text()).unwrap_or_default();
     let Clauses { bundles, earlier, .. } = &charter.clauses;
-    let present = bundles.iter().filter_map(|(kind, bundle)| {
+    let runs = |key: &str| charter.fleet.kinds.get(key).is_none_or(|it| it.misplaced().is_none());
+    let earlier = earlier.iter().filter(|it| runs(&it.key()));
+    let present = bundles.iter().filter(|it| runs(it.0)).filter_map(|(kind, bundle)| {
         let keys = file
             .get("kind")?
             .get(kind)?
@@ -88,6 +90,30 @@ fn versions_in(charter: &Charter) -> Vec<(Earlier, String)> {
         Some((Earlier { kind: kind.clone(), version, keys }, bundle.clone()))
     });
     present
-        .chain(earlier.iter().filter_map(|it| Some((it.clone(), bundles.get(&it.key())?.clone()))))
+        .chain(earlier.filter_map(|it| Some((it.clone(), bundles.get(&it.key())?.clone()))))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_that_no_node_runs_is_not_kept() {
+        for (value, kept) in [("{output}", 0), ("plain", 1)] {
+            let text = format!(
+                "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
+                kind.k={{version='1',command=['sh'],environment={{OUT='{value}'}}}}"
+            );
+            let mut charter = Charter::parse(&Source::new(Path::new(FLEET), &text)).unwrap();
+            charter.clauses.bundles.insert("k".into(), "hash".into());
+            assert_eq!(versions_in(&charter).len(), kept, "{value}");
+
+            let earlier = Earlier { kind: "k".into(), version: "0".into(), keys: Vec::new() };
+            charter.fleet.kinds.insert(earlier.key(), charter.fleet.kinds["k"].clone());
+            charter.clauses.bundles.insert(earlier.key(), "hash".into());
+            charter.clauses.earlier.push(earlier);
+            assert_eq!(versions_in(&charter).len(), 2 * kept, "{value}");
+        }
+    }
 }
