@@ -93,10 +93,26 @@ impl Cutter {
         }
     }
 
-    /// Takes the folder as it was at one moment, or fails. Like a put, it reads twice and compares times.
+    /// Takes the folders as they all were at one moment, or fails. Like a put, it reads twice and compares times.
+    fn take_all(&mut self, folders: &[PathBuf]) -> io::Result<Vec<(Hash, Vec<Place>)>> {
+        let stamps = Vec::from_iter(folders.iter().map(|it| corvid_tree::stamps(it)));
+        let mut first = Vec::<Hash>::new();
+        for folder in folders {
+            let mut hasher = blake3::Hasher::new();
+            corvid_tree::pack(folder, &mut hasher).map_err(io::Error::other)?;
+            first.push(hasher.finalize().into());
+        }
+        let taken = folders.iter().map(|it| self.take(it)).collect::<io::Result<Vec<_>>>()?;
+        for (k, folder) in folders.iter().enumerate() {
+            if first[k] != taken[k].0 || stamps[k] != corvid_tree::stamps(folder) {
+                let cause = "changed while it was read; try again once it is whole";
+                return Err(io::Error::other(format!("{} {cause}", folder.display())));
+            }
+        }
+        Ok(taken)
+    }
+
     fn take(&mut self, folder: &Path) -> io::Result<(Hash, Vec<Place>)> {
-        let (stamps, mut first) = (corvid_tree::stamps(folder), blake3::Hasher::new());
-        corvid_tree::pack(folder, &mut first).map_err(io::Error::other)?;
         let (mut hasher, mut places) = (blake3::Hasher::new(), Vec::<Place>::new());
         let (archive, sink) = io::pipe()?;
         thread::scope(|scope| {
@@ -114,10 +130,6 @@ impl Cutter {
             }
             packing.join().expect("packing does not panic").map_err(io::Error::other)
         })?;
-        if first.finalize() != hasher.finalize() || stamps != corvid_tree::stamps(folder) {
-            let cause = "changed while it was read; try again once it is whole";
-            return Err(io::Error::other(format!("{} {cause}", folder.display())));
-        }
         Ok((hasher.finalize().into(), places))
     }
 }
@@ -134,10 +146,8 @@ impl Depot {
         let mut old = last.and_then(|last| self.recipe(last).ok()).unwrap_or_default().0;
         // What is missing or damaged here is cut anew.
         old.retain(|folder| cutter.learn(self, &folder.pieces).is_ok());
-        let mut taken = Vec::new();
-        for path in folders {
-            taken.push((path.clone(), cutter.take(&fleet_file.with_file_name(path))?));
-        }
+        let sources = Vec::from_iter(folders.iter().map(|it| fleet_file.with_file_name(it)));
+        let taken = folders.iter().cloned().zip(cutter.take_all(&sources)?);
         cutter.close();
         let hashes = Vec::from_iter(cutter.closed.iter().map(|part| Hash::of(part)));
         let piece = |(part, bytes)| match part {
@@ -163,14 +173,26 @@ impl Depot {
 mod tests {
     use std::fs::File;
     use std::os::unix::fs::FileExt;
+    use std::time::Duration;
 
     use super::*;
 
     #[test]
     fn a_folder_that_is_being_written_is_never_taken_torn() {
-        let folder = tempfile::tempdir().unwrap();
-        let [early, filler, late] =
-            ["a", "b", "c"].map(|it| File::create(folder.path().join(it)).unwrap());
+        assert_never_torn([0, 0, 0]);
+    }
+
+    #[test]
+    fn nor_are_several_folders_taken_at_different_moments() {
+        assert_never_torn([0, 1, 2]);
+    }
+
+    /// Three files lie in the folders of these numbers.
+    fn assert_never_torn(homes: [usize; 3]) {
+        let dirs = Vec::from_iter((0..=homes[2]).map(|_| tempfile::tempdir().unwrap()));
+        let folders = Vec::from_iter(dirs.iter().map(|it| it.path().to_owned()));
+        let [early, filler, late] = [(0, "a"), (1, "b"), (2, "c")]
+            .map(|(k, it)| File::create(folders[homes[k]].join(it)).unwrap());
         filler.set_len(PART_BYTES as u64 / 2).unwrap();
         // At no moment is the later file ahead of the earlier.
         let write = |count: u64| {
@@ -178,10 +200,12 @@ mod tests {
         };
         let is_torn = || {
             let mut cutter = Cutter::default();
-            cutter.take(folder.path()).ok()?;
-            let [early, late] = ["a", "c"].map(|name| {
+            let taken = cutter.take_all(&folders).ok()?;
+            let [early, late] = [(homes[0], "a"), (homes[2], "c")].map(|(home, name)| {
+                let (_, places) = &taken[home];
+                let archive = &cutter.open[places[0].1.start..];
                 let mut bytes = Vec::new();
-                assert!(corvid_tree::extract(&cutter.open[..], name.as_ref(), &mut bytes).unwrap());
+                assert!(corvid_tree::extract(archive, name.as_ref(), &mut bytes).unwrap());
                 bytes
             });
             Some(late > early)
@@ -189,7 +213,11 @@ mod tests {
         write(0);
         thread::scope(|scope| {
             let taking = scope.spawn(|| (0..20).for_each(|_| assert_ne!(is_torn(), Some(true))));
-            (1..).take_while(|_| !taking.is_finished()).for_each(|count| _ = write(count));
+            for count in (1..).take_while(|_| !taking.is_finished()) {
+                write(count);
+                // Each small folder is then at rest for as long as it takes to read it.
+                thread::sleep(Duration::from_millis(5 * homes[2] as u64));
+            }
         });
         assert_eq!(is_torn(), Some(false));
     }
