@@ -12,5 +12,5 @@
 
 **Cost.** One more copy of the database in that start.
 
-**A second fix.** The node still did not start if another page was bad too. The copy now has zeros for such pages, provided that most can be read, which shows that the disk is not away.
-`a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad` failed without that.
+**Open.** The node does not start while another page is bad too. `a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad` is expected to fail.
+A second fix copied such pages as zeros, and was undone. A tester read that a fault which passed after more than 20 seconds then cost their records for good, where the node used to wait.

@@ -6,26 +6,18 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::directory::{self, DATABASE, SPARE, with_suffix};
-use crate::error::{At, Result, is_unreadable};
+use crate::error::{At, Result};
 use crate::rebuild;
 use crate::table::PAGE_BYTES;
 
 /// Where SQLite's header has the number of pages. With 0 there, it goes by the size of the file.
 const PAGE_COUNT_OFFSET: u64 = 28;
 
-/// Copies all but the first page, with zeros for those that the disk refuses. Tells whether it gave most.
-pub fn copy_later_pages(database: &Path, to: &mut impl Write) -> io::Result<bool> {
-    let file = File::open(database)?;
-    let (pages, mut read) = (file.metadata()?.len() / PAGE_BYTES, 0);
-    for number in 1..pages {
-        let mut page = [0; PAGE_BYTES as usize];
-        match file.read_exact_at(&mut page, number * PAGE_BYTES) {
-            Err(error) if is_unreadable(&error) => page.fill(0),
-            other => read += other.map(|()| 1)?,
-        }
-        to.write_all(&page)?;
-    }
-    Ok(read > 0 && 2 * read >= pages)
+/// Copies all but the first page, and tells how many bytes that was.
+pub fn copy_later_pages(database: &Path, to: &mut impl Write) -> io::Result<u64> {
+    let mut file = File::open(database)?;
+    file.seek(SeekFrom::Start(PAGE_BYTES))?;
+    io::copy(&mut file, to)
 }
 
 /// Replaces the database with a copy that has the first page of a new one. That page holds the

@@ -28,7 +28,7 @@ pub fn repair_marker(dir: &Path) -> PathBuf {
 
 pub struct Survey {
     pub database: PathBuf,
-    /// The disk refuses the database's first page, and gives most of the others, so it is not away.
+    /// The disk refuses the database's first page, and gives all the others.
     pub lacks_first_page: bool,
     /// How many commits the database must have.
     pub commits: u64,
@@ -41,7 +41,7 @@ impl Survey {
         let database = directory::database(dir);
         wait_until_readable(&database);
         let mut damage = Vec::from_iter(log::check(&database)?);
-        let lacks_first_page = lacks_first_page(&database);
+        let lacks_first_page = lacks_only_first_page(&database);
         if database.metadata().map_or(0, |file| file.len()) == 0 {
             let lost = Damage::Database("the file is missing or empty".into());
             if has_bytes {
@@ -115,10 +115,10 @@ fn wait_until_readable(database: &Path) {
     }
 }
 
-fn lacks_first_page(database: &Path) -> bool {
+fn lacks_only_first_page(database: &Path) -> bool {
     let read = File::open(database).and_then(|file| file.read_at(&mut [0], 0));
     read.is_err_and(|error| is_unreadable(&error))
-        && mend::copy_later_pages(database, &mut io::sink()).unwrap_or(false)
+        && mend::copy_later_pages(database, &mut io::sink()).is_ok_and(|bytes| bytes > 0)
 }
 
 /// A header that cannot be read is left for SQLite to judge.

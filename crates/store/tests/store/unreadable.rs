@@ -174,6 +174,7 @@ fn a_database_whose_log_has_a_bad_inode_goes_by_another_name_until_that_is_mende
 
 #[test]
 #[ignore = "needs root, to mount a loop device"]
+#[should_panic(expected = "records.db")]
 fn a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad() {
     let device = Device::new();
     let mut disk = Disk::open(&device.data());
