@@ -454,3 +454,19 @@ fn vouches_that_cannot_be_stored_hold_back_only_the_kinds_that_changed() {
     node.sign(2);
     assert!(!node.runs_after_a_start());
 }
+
+#[test]
+#[should_panic(expected = "version 2 runs as version 1")]
+fn a_vouch_that_could_not_be_stored_still_ends_the_one_before() {
+    let node = Node::at_version_1();
+    let sign = |version, installed: &[&str]| {
+        node.sign_command(version, &["sort".into()], installed);
+        node.runs_after_a_start()
+    };
+    assert!(sign(1, &[]));
+    let obstacle = node.vouches().with_added_extension("draft");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(!sign(2, &["k"]));
+    fs::remove_dir(&obstacle).unwrap();
+    assert!(!sign(1, &[]), "version 2 runs as version 1");
+}
