@@ -389,7 +389,7 @@ impl StorageMut<'_> {
     }
 }
 
-fn is_rover(cx: &Context, node: NodeId) -> bool {
+pub(super) fn is_rover(cx: &Context, node: NodeId) -> bool {
     cx.fleet.contains(node) && cx.fleet.role(node) == Role::Rover
 }
 

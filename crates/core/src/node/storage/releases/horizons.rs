@@ -5,24 +5,26 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 
 use crate::ids::{NodeId, PackId, StartId};
+use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::ExactRelease;
 use crate::ledger::runs::Shared;
 use crate::ledger::saved::SavedPacks;
 use crate::ledger::{Ledger, SeriesId, Shard, ShardKey};
 use crate::node::access::StorageMut;
+use crate::node::storage::reclaiming::is_rover;
 
 /// What is known of one start's packs.
 #[derive(Default)]
 struct Packs {
     saved: RangeSet<u32>,
     is_any_unreleased: bool,
-    is_any_kept_here: bool,
+    is_spoken_for: bool,
 }
 
 /// By the copy tokens. Unsaved packs count only where `counts_unsaved` says so of their maker.
 fn by_start(
     ledger: &Ledger,
-    me: NodeId,
+    speaks_for: impl Fn(&PackCell) -> bool,
     counts_unsaved: impl Fn(NodeId) -> bool,
 ) -> BTreeMap<StartId, Packs> {
     let mut starts = BTreeMap::<_, Packs>::new();
@@ -32,7 +34,7 @@ fn by_start(
             packs.saved.insert(seqs);
         }
         packs.is_any_unreleased |= !cell.is_released_or_spent();
-        packs.is_any_kept_here |= cell.top.iter().any(|token| token.node == me);
+        packs.is_spoken_for |= speaks_for(cell);
     });
     starts
 }
@@ -40,7 +42,7 @@ fn by_start(
 /// A release of no names yet, that covers the packs that this ledger tells of. It leaves out the starts
 /// whose packs are all released, and other nodes' unsaved packs, which may stand for a later put too.
 pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
-    let mut starts = by_start(ledger, me, |maker| maker == me);
+    let mut starts = by_start(ledger, |_| false, |maker| maker == me);
     for (start, told) in ledger.saved_packs().filter(|(_, told)| !told.are_gone()) {
         let packs = starts.entry(start).or_default();
         packs.saved.extend(told.seqs());
@@ -60,13 +62,19 @@ pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
 }
 
 impl StorageMut<'_> {
-    /// A lander or archive of a large fleet speaks for the starts of which it keeps a pack.
+    /// A lander or archive of a large fleet speaks for the starts of which it keeps a pack, or knows one to be
+    /// saved on rovers alone.
     pub fn tell_of_saved_packs(&mut self) {
         if !self.cx.sync.is_carrier() {
             return;
         }
-        let mut starts = by_start(&self.cx.ledger, self.cx.me, |_| false);
-        starts.retain(|_, packs| packs.is_any_kept_here && !packs.saved.is_empty());
+        let speaks_for = |cell: &PackCell| {
+            let nodes = || cell.top.iter().map(|token| token.node);
+            nodes().any(|it| it == self.cx.me)
+                || cell.top.len() > 1 && nodes().all(|it| is_rover(self.cx, it))
+        };
+        let mut starts = by_start(&self.cx.ledger, speaks_for, |_| false);
+        starts.retain(|_, packs| packs.is_spoken_for && !packs.saved.is_empty());
         // Filed tokens are out of sight, and their packs are all gone.
         for (start, told) in self.cx.ledger.saved_packs() {
             let Some(packs) = starts.get_mut(&start).filter(|it| !it.is_any_unreleased) else {
