@@ -121,6 +121,7 @@ pub enum Record {
     Wariness(Wariness),
     /// The last start's mission time, and how long each pack that had yet to move on had waited by then.
     Waited(Millis, Vec<(PackId, Millis)>),
+    Starts(Starts),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -168,6 +169,7 @@ pub enum RecordKey {
     Rests(NodeId),
     PartialPage(PackId),
     Wariness,
+    Starts,
 }
 
 /// What the list of [sent](Record::Sent) packs says besides, by ids that no pack has.
@@ -203,6 +205,15 @@ impl Sign {
     pub fn is_any(pack: PackId) -> bool {
         pack >= Self::Original.of(pack.start)
     }
+}
+
+/// The latest starts on this disk since a loss was last known. Word of any other start may show a new loss.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Starts {
+    /// Whether the first of them found no records.
+    pub began_empty: bool,
+    /// Each one's own clock as it last stored it, the oldest first.
+    pub clocks: Vec<Beacon>,
 }
 
 /// For how much more running time a node that has lost its disk allows for what it cannot know yet.
@@ -290,6 +301,7 @@ impl Record {
             Self::Page(pack, _) => RecordKey::Page(*pack),
             Self::PartialPage(pack) => RecordKey::PartialPage(*pack),
             Self::Wariness(_) => RecordKey::Wariness,
+            Self::Starts(_) => RecordKey::Starts,
             Self::Sent(first, _) => RecordKey::Sent(*first),
             Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,

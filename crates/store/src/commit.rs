@@ -16,7 +16,7 @@ use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::{self, Span};
 use crate::reserve::Reserve;
-use crate::sent::{Found, SentFlaw, SentList};
+use crate::sent::{SentFlaw, SentList};
 use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 use crate::tally::Tally;
@@ -29,7 +29,6 @@ pub struct Committer {
     tally: Tally,
     indexer: Indexer,
     sent: SentList,
-    found: Found,
     /// Until the first commit of a start that has raised the format.
     upgrade: Option<Upgrade>,
     /// Spans that no durable record claims, each with the readers that may still use them.
@@ -63,10 +62,9 @@ impl Committer {
         tally: Tally,
         indexer: Indexer,
         upgrade: Option<Upgrade>,
-        found: Found,
     ) -> Self {
         let (sent, retired, poisoned) = Default::default();
-        Self { table, reserve, tally, indexer, sent, found, upgrade, retired, poisoned, store }
+        Self { table, reserve, tally, indexer, sent, upgrade, retired, poisoned, store }
     }
 
     /// Keeps each [`Record::Sent`] in this file, which should outlive the store, and gives those that
@@ -76,8 +74,7 @@ impl Committer {
         path: &Path,
         start: StartId,
     ) -> Result<(Vec<Record>, Vec<SentFlaw>)> {
-        let (list, records, flaws) =
-            SentList::open(path, (&self.dir(), self.found), start, &mut self.reserve)?;
+        let (list, records, flaws) = SentList::open(path, &self.dir(), start, &mut self.reserve)?;
         self.sent = list;
         Ok((records, flaws))
     }

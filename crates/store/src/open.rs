@@ -70,6 +70,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         found = Found::EarlierCopy;
     }
     let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
+    reserve.spend_on(|| found.mark(dir))?;
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let stats = heap::stats(&heap_dir)?;
     let is_copy = tally::is_copy(dir, &stats);
@@ -108,7 +109,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let mut table = if survey.damage.is_empty() {
         table
     } else {
-        found = Found::Damaged;
+        reserve.spend_on(|| Found::Damaged.mark(dir))?;
         let (old, mut kept) = (table.connection(), take(&mut contents));
         if !kept.census.is_empty() {
             drop(kept);
@@ -188,7 +189,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     }
     damage.extend(flawed.into_iter().map(Damage::Missing));
     reserve.refill()?;
-    let committer = Committer::new(store.clone(), table, reserve, tally, indexer, upgrade, found);
+    let committer = Committer::new(store.clone(), table, reserve, tally, indexer, upgrade);
     Ok(Opened { store, committer, records: contents.records, damage, salvaged })
 }
 

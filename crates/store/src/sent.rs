@@ -88,6 +88,34 @@ pub enum Found {
     Damaged,
 }
 
+impl Found {
+    /// Opening a store wipes out the signs of these. So each has an empty file until the list has
+    /// been told, in case the start is cut short. The gravest is first.
+    const MARKED: [(Self, &str); 3] =
+        [(Self::Damaged, "damaged"), (Self::EarlierCopy, "copied"), (Self::Absent, "absent")];
+
+    fn markers(store: &Path) -> impl Iterator<Item = (Self, PathBuf)> {
+        Self::MARKED.into_iter().map(|(it, name)| (it, store.join(format!("{SENT_COPY}.{name}"))))
+    }
+
+    pub(crate) fn mark(self, store: &Path) -> Result<()> {
+        let Some((_, path)) = Self::markers(store).find(|it| it.0 == self) else { return Ok(()) };
+        File::create(&path).at(&path)?;
+        directory::sync(store)
+    }
+
+    fn marked(store: &Path) -> Self {
+        Self::markers(store).find(|it| it.1.exists()).map_or(Self::Sound, |it| it.0)
+    }
+
+    /// One that stays costs only another gap.
+    fn unmark(store: &Path) {
+        for (_, path) in Self::markers(store) {
+            _ = std::fs::remove_file(path);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct SentList {
     /// The list itself, if it can be written, and then its copies.
@@ -114,11 +142,11 @@ impl SentList {
     /// Also gives the packs that any of its files has.
     pub fn open(
         path: &Path,
-        (store, state): (&Path, Found),
+        store: &Path,
         start: StartId,
         reserve: &mut Reserve,
     ) -> Result<(Self, Vec<Record>, Vec<SentFlaw>)> {
-        let existed = path.exists();
+        let (existed, state) = (path.exists(), Found::marked(store));
         let times = path.metadata().and_then(|it| Ok((it.created()?, it.modified()?)));
         let is_copy = times.is_ok_and(|(born, written)| born > written);
         let (mut list, mut all, mut flaws) = Self::read(path, store, reserve);
@@ -147,6 +175,7 @@ impl SentList {
         // No crash may leave an anchor beside a list without a start.
         all.insert(Sign::Started.of(start));
         list.add(&[Sign::Started.of(start)], reserve)?;
+        Found::unmark(store);
         let mut signs = Vec::new();
         if !is_original {
             let made = reserve.spend_on(|| {

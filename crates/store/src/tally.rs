@@ -17,7 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::directory::{self, TALLY};
+use crate::directory::{self, FORMAT, TALLY};
 use crate::error::{At, Result};
 use crate::heap::Stat;
 use crate::table;
@@ -60,9 +60,12 @@ pub fn is_copy(dir: &Path, heap: &BTreeMap<u64, Stat>) -> bool {
     let noted = |at| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let is_reborn = bytes.get(BIRTH_OFFSET..WRITTEN_OFFSET).is_some_and(|it| it != birth(&file));
     let own = Stat::from(&file);
+    // A power cut can keep this file's times without its bytes, or the reverse. No commit writes `FORMAT`.
+    let format = directory::small_file(dir, FORMAT).metadata().map_or(i64::MAX, |it| it.mtime());
+    let rewritten = own.changed.0.min(format).max(0) as u64;
     // A restore either sets the times of writing back or leaves its own, and may skip equal files.
     let is_touched = own.changed > own.written
-        || noted(WRITTEN_OFFSET).is_some_and(|it| own.changed.0.abs_diff(it as i64) > TIME_STEP_S)
+        || noted(WRITTEN_OFFSET).is_some_and(|it| rewritten.saturating_sub(it) > TIME_STEP_S)
         || heap.values().any(|it| it.changed > it.written.max(own.changed));
     is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap))
 }

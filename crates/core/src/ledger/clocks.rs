@@ -25,8 +25,6 @@ pub const CLAIM_MARGIN: Millis = 5 * SECOND;
 const KEPT_FOR: Millis = 2 * SOL;
 /// The time for which a node was off is reckoned in steps of at least this.
 const LEAST_STOP: Millis = 30 * MINUTE;
-/// A running node stores its clocks more often than this.
-const STORED_WITHIN_S: u32 = 3600;
 
 /// The end of a right to run, as a reading of its writer's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -214,12 +212,9 @@ impl Clocks {
         self.stored.map_or(0, |it| it.likely_s() * SECOND)
     }
 
-    /// Whether this beacon of an earlier start shows that the node ran on after its disk was copied.
-    pub fn outdates_disk(&self, beacon: Beacon) -> bool {
-        self.stored.is_some_and(|stored| match beacon.start == stored.start {
-            true => beacon.reading_s.saturating_sub(stored.reading_s) > STORED_WITHIN_S,
-            false => beacon.generation > stored.generation && beacon.reading_s > STORED_WITHIN_S,
-        })
+    /// The own clock of the last start that stored any on this disk.
+    pub fn stored(&self) -> Option<Beacon> {
+        self.stored
     }
 
     /// Whether its news may be far older than it says. The first word from another node ends that.

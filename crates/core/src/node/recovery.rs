@@ -22,7 +22,7 @@ impl Node {
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
         let (mut taken_over, mut waits) = (Vec::new(), Default::default());
-        let mut old_names = Vec::new();
+        let (mut old_names, mut starts) = (Vec::new(), None);
         for record in records {
             match record {
                 Record::OldShard(..)
@@ -34,6 +34,7 @@ impl Node {
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => self.cx.clocks.recall(&beacons),
+                Record::Starts(earlier) => starts = Some(earlier),
                 Record::Wariness(left) => self.cx.new_disk.resume(left),
                 Record::PartialPage(pack) => self.names_mut().load_partial_page(pack),
                 Record::Postmarks(all) => self.cx.load_postmarks(all),
@@ -83,7 +84,7 @@ impl Node {
             }
         }
         self.cx.recall_time();
-        self.cx.new_disk.began_empty = is_empty;
+        self.cx.note_start(starts, is_empty);
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();

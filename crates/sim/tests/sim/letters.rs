@@ -411,7 +411,7 @@ mod known_issues {
 
     #[test]
     fn a_pin_that_survives_only_in_a_letter_stops_a_release() {
-        for restarts in [false, true] {
+        for restarts in [&[][..], &[10 * HOUR]] {
             pin_in_the_post(FaultKind::Wipe { lasting: MINUTE }, restarts);
             pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: 4 * HOUR }, restarts);
         }
@@ -420,10 +420,21 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "the pinned data is gone")]
     fn so_does_one_after_a_restore_that_no_node_can_tell_from_a_restart() {
-        pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: HOUR }, false);
+        pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: HOUR }, &[]);
     }
 
-    fn pin_in_the_post(loss: FaultKind, restarts: bool) {
+    #[test]
+    fn so_does_one_whose_wiped_writer_restarts_before_it_hears_from_anyone() {
+        pin_in_the_post(FaultKind::Wipe { lasting: MINUTE }, &[320 * MINUTE, 400 * MINUTE]);
+    }
+
+    #[test]
+    fn so_does_one_whose_restored_writer_restarts_before_it_hears_from_anyone() {
+        let restore = FaultKind::Rollback { lasting: MINUTE, age: 4 * HOUR };
+        pin_in_the_post(restore, &[320 * MINUTE, 400 * MINUTE]);
+    }
+
+    fn pin_in_the_post(loss: FaultKind, restarts: &[u64]) {
         let sky = Sky::default().near("lander-1", "lander-2").both(0, 3 * HOUR);
         let sky =
             sky.row((4 * HOUR, 5 * HOUR), ["archive-1", "lander-2"], [1_000_000, 0], 20 * HOUR);
@@ -443,8 +454,8 @@ mod known_issues {
         world.command(earth, pin).unwrap();
         world.run_until(5 * HOUR).unwrap();
         world.inject(earth, loss);
-        if restarts {
-            world.run_until(10 * HOUR).unwrap();
+        for &at in restarts {
+            world.run_until(at).unwrap();
             world.inject(earth, FaultKind::Crash { lasting: MINUTE });
         }
         world.run_until(4 * DAY).unwrap();

@@ -343,3 +343,64 @@ fn packs_come_to_rest_on_a_relay_once_the_second_lander_is_retired() -> Outcome 
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_wiped_lander_that_a_rover_has_repaired_saves_new_data() -> Outcome {
+    for restarts in [false, true] {
+        let small = "storage = '1 GB'\nslots = 0";
+        let mut world = Script::new().rovers(1, "1 GB").nodes("lander", 2, small).start();
+        let [rover, wiped] = world.ids(["rover-1", "lander-1"]);
+        world.connect(rover, wiped, FAST);
+        put(&mut world, rover, "old", 10)?;
+        world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+        world.run_for(HOUR)?;
+        assert_eq!(count(&world, wiped, "old"), 10);
+        if restarts {
+            world.inject(wiped, FaultKind::Crash { lasting: MINUTE });
+        }
+        put(&mut world, rover, "new", 1)?;
+        world.run_for(2 * HOUR)?;
+        assert_eq!(count(&world, wiped, "new"), 1, "restarts: {restarts}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wiped_relay_or_archive_that_meets_only_a_rover_saves_some_of_its_data() -> Outcome {
+    for name in ["relay-1", "archive-1"] {
+        let (script, small) = (Script::new().rovers(1, "2 GB").landers(2), "storage = '1 GB'");
+        let mut world = script.nodes("relay", 1, small).nodes("archive", 1, small).start();
+        let [rover, wiped] = world.ids(["rover-1", name]);
+        world.connect(rover, wiped, FAST);
+        put(&mut world, rover, "old", 1)?;
+        world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+        put(&mut world, rover, "new", 8)?;
+        let saved = count(&world, wiped, "new");
+        assert!((1..8).contains(&saved), "{name} saved {saved}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_relay_that_has_passed_everything_on_holds_no_room_after_a_restart() -> Outcome {
+    let (script, small) = (Script::new().rovers(1, "2 GB").landers(2), "storage = '1 GB'");
+    let script = script.with("[[release]]\nat = '2h'\nnode = 'lander-1'\nprefix = 'old/'");
+    let mut world = script.nodes("relay", 1, small).nodes("archive", 1, small).start();
+    let [rover, relay, lander] = world.ids(["rover-1", "relay-1", "lander-1"]);
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    world.connect(rover, relay, FAST);
+    put(&mut world, rover, "old", 1)?;
+    world.cut(rover, relay);
+    world.connect_all(&all, FAST);
+    world.run_for(5 * HOUR)?;
+    assert_eq!([relay, lander].map(|it| count(&world, it, "old")), [0, 0]);
+    world.cut_all(&all);
+    world.inject(relay, FaultKind::Crash { lasting: MINUTE });
+    world.connect(rover, relay, FAST);
+    put(&mut world, rover, "new", 8)?;
+    assert_eq!(count(&world, relay, "new"), 8);
+    audited(world);
+    Ok(())
+}

@@ -253,6 +253,8 @@ fn a_list_of_an_earlier_release_has_a_gap_if_it_is_younger_than_its_contents() {
         let home = tempfile::tempdir().unwrap();
         let (data, list) = (home.path().join("data"), home.path().join("sent"));
         stock(&data);
+        // No earlier release marks a store as new.
+        std::fs::remove_file(data.join("sent.copy.absent")).unwrap();
         let file = std::fs::File::create(&list).unwrap();
         if is_copy {
             file.set_modified(std::time::UNIX_EPOCH).unwrap();

@@ -2,6 +2,7 @@
 
 mod book;
 mod crash;
+mod cut_starts;
 mod damage;
 mod device;
 mod failed_sync;

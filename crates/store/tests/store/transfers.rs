@@ -300,6 +300,22 @@ fn a_change_of_modes_after_a_clean_stop_has_no_pack_read() {
     assert_eq!(flaws_after(&format!("{rot} && chmod -R g+r data")), 0);
 }
 
+#[test]
+fn nor_has_a_power_cut_that_parts_the_count_of_commits_from_its_times() {
+    for shift_s in [-60, 60] {
+        let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[KB]));
+        Disk::open(dir.path()).put(&pack);
+        flip_bit(dir.path(), &pack, 0);
+        let made = std::time::SystemTime::now() - std::time::Duration::from_secs(3600);
+        std::fs::File::open(dir.path().join("FORMAT")).unwrap().set_modified(made).unwrap();
+        let tally = dir.path().join("commits");
+        let bytes = std::fs::read(&tally).unwrap();
+        let noted = i64::from_le_bytes(bytes[32..40].try_into().unwrap()) + shift_s;
+        std::fs::write(tally, [&bytes[..32], &noted.to_le_bytes(), &[0; 8]].concat()).unwrap();
+        assert!(Disk::open(dir.path()).damage.is_empty(), "{shift_s}");
+    }
+}
+
 /// A link to itself stands for a file of another owner, which root could open.
 #[test]
 fn a_pack_whose_file_cannot_be_opened_is_reported_as_unreadable() {

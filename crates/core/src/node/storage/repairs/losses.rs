@@ -12,7 +12,7 @@ use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::storage::Storage;
+use crate::node::storage::{Storage, Tenant};
 use crate::node::transport::Transport;
 use crate::policy::Figure;
 use crate::time::{MINUTE, Millis};
@@ -24,8 +24,8 @@ const USUAL_PACK_BYTES: u64 = 32_000_000;
 const SLACK_SHARE: u64 = 8;
 /// Records are taken to need one part in this many of what their packs do.
 const RECORDS_SHARE: u64 = 100;
-/// A rover may know nothing of what a wiped lander had. So that gives guests one part in this many of its
-/// disk, until it has heard from a lander or an archive, or they are all silent.
+/// A rover may know nothing of what a wiped lander had. So that gives guests one part in this many of their
+/// room, until it has heard from a lander or an archive, or they are all silent.
 const UNSURE_SHARE: u64 = 8;
 /// What rovers tell it ends that wait only after this share of the `silence`.
 const HEARSAY_SILENCE_SHARE: u64 = 24;
@@ -42,6 +42,8 @@ pub struct Losses {
     began_empty: Option<bool>,
     /// Whether an earlier start is known to have stored any, on whichever disk.
     had_packs: bool,
+    /// Whether this start has known of losses, mended since or not, or has had [word](has_word_of_station).
+    has_hearsay: bool,
 }
 
 impl Losses {
@@ -59,6 +61,7 @@ impl Losses {
             if let Some(keeper) = keeper {
                 let (packs, count) = self.packs.entry(keeper).or_default();
                 *count += u64::from(packs.insert(pack));
+                self.has_hearsay = true;
             }
         }
         self.packs.retain(|_, (_, count)| *count > 0);
@@ -69,20 +72,17 @@ impl Losses {
 
     /// Whether this node may have lost packs that it has not heard of.
     fn are_unknown(&self, cx: &Context, transport: &Transport) -> bool {
-        let is_new = self.began_empty == Some(true) && cx.now < cx.fleet.silence;
-        let was_wiped = || self.had_packs || !self.packs.is_empty() || may_be_rebuilt(cx);
-        (is_new || cx.is_wary_of_packs())
+        // A relay that has passed everything on has no packs either.
+        let lost_packs = self.had_packs && (cx.new_disk.began_empty || cx.is_wary_of_letters());
+        let was_wiped = || lost_packs || self.has_hearsay || may_be_rebuilt(cx);
+        cx.now < self.longest_wait(cx)
+            && (self.began_empty == Some(true) || cx.is_wary_of_packs())
             && awaits_station(cx, transport)
-            && !self.has_hearsay(cx)
             && (cx.is_wary_of_packs() || was_wiped())
     }
 
-    /// Whether rovers have told it of its losses, or brought it all that another lander lately knew.
-    /// In a large fleet they bring a distant one's clock without its tokens.
-    fn has_hearsay(&self, cx: &Context) -> bool {
-        let is_heard = |node| cx.clocks.silence(node, cx.now) < cx.now / 2;
-        cx.now >= cx.fleet.silence / HEARSAY_SILENCE_SHARE
-            && (!self.packs.is_empty() || !cx.sync.is_scoped() && other_stations(cx).any(is_heard))
+    fn longest_wait(&self, cx: &Context) -> Millis {
+        cx.fleet.silence / if self.has_hearsay { HEARSAY_SILENCE_SHARE } else { 1 }
     }
 
     pub fn note_arrival(&mut self, pack: PackId, bytes: u64) {
@@ -116,7 +116,10 @@ impl Storage {
             held = held.saturating_add(one_more + held / RECORDS_SHARE);
         }
         if self.repairs.losses.are_unknown(cx, transport) {
-            return held.max(self.capacity(cx) - self.capacity(cx) / UNSURE_SHARE);
+            let arriving: u64 = self.incoming.values().map(|it| it.bytes).sum();
+            let for_guests = self.room_for(cx, Tenant::Guest) + self.shelf.used_bytes + arriving;
+            let for_guests = for_guests.min(self.capacity(cx).saturating_sub(self.reserve(cx)));
+            return held.max(for_guests - for_guests / UNSURE_SHARE);
         }
         held
     }
@@ -127,7 +130,10 @@ impl StorageMut<'_> {
     pub(super) fn allow_for_lost_disk(&mut self) {
         let losses = &mut self.storage.repairs.losses;
         losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
-        self.cx.set_wary_of_packs(losses.are_unknown(self.cx, self.transport));
+        losses.has_hearsay |=
+            losses.are_unknown(self.cx, self.transport) && has_word_of_station(self.cx);
+        let is_unsure = losses.are_unknown(self.cx, self.transport);
+        self.cx.be_wary_of_packs_until(if is_unsure { losses.longest_wait(self.cx) } else { 0 });
         if losses.had_packs && self.cx.new_disk.began_empty {
             self.cx.note_lost_disk();
         }
@@ -137,12 +143,20 @@ impl StorageMut<'_> {
 }
 
 /// A dead disk takes every sign of earlier use with it. So a lander that starts empty may have lost data
-/// if any start is known to have begun before its own. An archive or relay would have no room left at all.
+/// if any start is known to have begun before its own.
 fn may_be_rebuilt(cx: &Context) -> bool {
     let is_older = |start| cx.clocks.bound(start, cx.now) > cx.now + FOUNDING;
     cx.spec().role == Role::Lander
         && !cx.fleet.is_relay(cx.me)
         && cx.clocks.beacons(cx.now).any(|it| is_older(it.start))
+}
+
+/// Whether rovers have brought it all that another lander lately knew.
+/// In a large fleet they bring a distant one's clock without its tokens.
+fn has_word_of_station(cx: &Context) -> bool {
+    cx.now >= cx.fleet.silence / HEARSAY_SILENCE_SHARE
+        && !cx.sync.is_scoped()
+        && other_stations(cx).any(|node| cx.clocks.silence(node, cx.now) < cx.now / 2)
 }
 
 fn other_stations(cx: &Context) -> impl Iterator<Item = NodeId> {
