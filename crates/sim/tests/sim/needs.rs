@@ -1,7 +1,7 @@
 //! Tasks get the cores, memory and nodes that they need, and urgent ones do not wait for long ones.
 //! The simulator fails any run in which a node has more in use than it has.
 
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
@@ -255,4 +255,37 @@ fn a_long_task_is_run_again_if_its_memory_is_needed() {
 fn urgent_work_that_can_wait_does() {
     let (urgent, long, most_runs) = urgent_among_long("", "", "20h");
     assert!(urgent > 90 * MINUTE && long < 2 * HOUR + 8 * MINUTE && most_runs == 1);
+}
+
+#[test]
+fn a_token_that_has_made_many_hops_still_leaves_for_a_second_run() -> Outcome {
+    let keys = "inputs = ['raw']\nverify = true\nnodes = ['rover-1', 'rover-2']\nnear = 'rover-1'";
+    let script = Script::new().rovers(2, "64 GB").landers(2);
+    let mut world = script.submit("lander-1", &tasks("t", 1, "1m", "4h", keys)).start();
+    let chain @ [left, home, _, right] = world.ids(["rover-1", "lander-1", "lander-2", "rover-2"]);
+    let set_absent = |world: &mut Simulation, host, absent| {
+        let mut kinds = world.scenario().fleet.kinds.clone();
+        kinds.get_mut("work").unwrap().absent = absent;
+        world.change_kinds(host, kinds);
+    };
+    for pair in chain.windows(2) {
+        world.connect(pair[0], pair[1], FAST);
+    }
+    world.run_for(MINUTE)?;
+    // The hosts lack the program by turns, so the token goes to and fro.
+    for host in [left, right].repeat(8) {
+        set_absent(&mut world, host, true);
+        world.run_for(5 * MINUTE)?;
+        set_absent(&mut world, host, false);
+        world.run_for(MINUTE)?;
+    }
+    let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let token = world.node(home).unwrap().ledger().task(task).unwrap().token.unwrap();
+    assert_eq!(token.hop, 16);
+
+    world.put_now(home, "raw", MB)?;
+    let is_final = world.wait_for(HOUR, are_final("t", 1))?;
+    assert!(is_final, "it ran only on {:?}", runners(&world, "t", 1));
+    assert_eq!(audited(world).on_time, 1);
+    Ok(())
 }

@@ -84,7 +84,9 @@ impl WorkMut<'_> {
                 turn,
             )
         };
-        others.min_by_key(order).filter(|_| hop < MOST_HOPS)
+        // No host sends the token back to one that has given its result, so that hop is in no circle.
+        let is_done_here = cell.has_had_say(self.cx.me, block.verify);
+        others.min_by_key(order).filter(|_| hop < MOST_HOPS || is_done_here)
     }
 
     /// The two hosts that are first in line to claim from a silent holder.
