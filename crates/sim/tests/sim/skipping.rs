@@ -3,7 +3,7 @@
 use corvid_core::ids::TaskId;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::swarm::check_progress;
+use corvid_sim::swarm::{Case, check_progress};
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -67,4 +67,9 @@ fn the_swarm_excuses_a_skipped_task_only_where_it_cannot_go_on() {
     corvid_core::planted::Bug::StaySkipped.plant();
     let stories = [(MB, true), (LARGE, false), (LARGE, true)];
     assert_eq!(stories.map(|(bytes, verify)| play(bytes, verify).1.is_ok()), [false, false, true]);
+}
+
+#[test]
+fn a_recount_agrees_that_a_gather_of_void_inputs_cannot_run() {
+    Case::new(2_300_730_354).run().unwrap();
 }

@@ -122,7 +122,8 @@ fn check_inputs(
     let Some(plan) = known.plan.awake().filter(|_| duty.state != State::Running) else {
         return Ok(());
     };
-    let is_counted = known.inputs(task.index, plan.block(task.index)) == Inputs::All;
+    let block = plan.block(task.index);
+    let is_counted = known.inputs(task.index, block) == Inputs::All;
     let mut names = known.real_inputs(task.index);
     let is_here = names.all(|(name, _)| storage.shelf().holds(NameKey::of(&name)));
     let is_held_back = known.held_back.contains(&task.index);
@@ -134,5 +135,9 @@ fn check_inputs(
     } else if matches!(duty.state, State::Waiting | State::Short) && is_counted && !is_being_rated {
         return Err(format!("has {task:?} wait, though its inputs are here"));
     }
-    agrees(&format!("the presence of all inputs of {task:?}"), is_counted, is_here && !is_held_back)
+    // A gather needs one input that is not void.
+    let mut gathered = 0..block.needed_inputs().start;
+    let has_none = !gathered.is_empty() && gathered.all(|at| known.is_void(task.index, at));
+    let has_all = is_here && !is_held_back && !has_none;
+    agrees(&format!("the presence of all inputs of {task:?}"), is_counted, has_all)
 }
