@@ -83,23 +83,25 @@ Seed 3077100054 shows the same at d5aee4c0: all nine runs of a task are recorded
 The case names a `home`, destroys it, and submits the plan after the retirement. In 3002100289 those happen at 447,880 s, 449,090 s and 449,963 s. The node rightly refuses with "home: rover-4 is retired; name another node".
 The other two seeds give the same refusal. A case now expects it, if its scenario has retired that home by then.
 
-## Seeds that fail at d41eeb1d
+## Seeds that fail at d41eeb1d or later
 
-A model traced these in part. None is fixed, and none has a scripted test. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift.
+A model traced these. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift. Seeds 2301960166 and 3000740039 still fail.
 
-| Seed | What fails | Fault of |
-| --- | --- | --- |
-| 2300730354, 2000730291 | A recount finds all inputs of a task present, and the count does not | The check |
-| 2301730057 | A `verify` task gets no second run in four days | The product |
-| 2301960306 | An input does not cross a small lander in four days | Not settled |
-| 2301960166 | An accepted output that is sent on request does not count as saved | Not settled |
-| 3002730079 | Two terms are live after the calm, and one node of eleven differs from the rest | Not traced |
-| 3002730363 | Raw data is not saved in a group of three rovers and two relays | Not traced |
+| Seed | What fails | Fault of | State |
+| --- | --- | --- | --- |
+| 2300730354, 2000730291 | A recount finds all inputs of a task present, and the count does not | The check | Replaced |
+| 2301730057 | A `verify` task gets no second run in four days | The product | [Fixed](travelled-token-gets-no-second-run.md) |
+| 2301960306 | An input does not cross a small lander in four days | The product | [Open](input-does-not-cross-full-lander.md) |
+| 3000740039 | No term opens in a calm of 21 hours | The product | [Open](dead-writer-delays-a-term.md) |
+| 2301960166 | An accepted output that is sent on request does not count as saved | The case | Unchanged |
+| 3002730363 | Raw data is not saved in a group of three rovers and two relays | Likely the product | Likely [fixed](raw-data-unsaved-beside-full-relay.md) |
+| 3002730079 | Two terms are live after the calm, and one node of eleven differs from the rest | Not traced | No test |
 
-- **2300730354.** Seen: the task is a gather of which every input is void. The count rightly says that it cannot run. `check_inputs` asks whether all its real inputs are here, which is true of an empty list.
-  Read: such a task is on the agenda only if another node has revived it, and this one has yet to hear why. The recount should ask for at least one real input of a gather. The check is unchanged.
-  Seed 2000730291 is put here for its message, and because one of its plans has a gather at that index.
-- **2301730057.** Seen: only rover-4 and rover-5 have slots, and two rovers without slots lie between them. The task is stranded, rover-4 has run it, and its token rests there at hop 19. Read: `next_host` hands on no token after 16 hops.
-  A likely fix, not tested, is to lift that limit for a holder that has given its result, since no host sends the token back to it.
-- **2301960306.** Seen: the group is the chain rover-3, rover-1, lander-2, lander-3. Rover-3 holds the token, and lander-3 the frame of 40 MB. To the end, lander-3 offers it, and lander-2, whose disk has 685 MB, answers `NoRoom`. What fills that disk was not looked at.
-- **2301960166.** Seen: rover-4 and rover-1 made equal outputs, and rover-4's was accepted. Rot hit 30% of rover-4's datasets at 1,321,166 s, and it still reported both packs as saved after later restarts. A guess is that it has not noticed rot in them.
+- **2300730354.** The task is a gather of which every input is void. The manual has it skipped, so the count rightly says that it cannot run. `check_inputs` asked whether all its real inputs are here, which is true of an empty list.
+  It now demands that such a gather is counted as lacking inputs. It goes by the void inputs, and not by the set `emptied` that the count uses.
+  `a_recount_agrees_that_a_gather_of_void_inputs_cannot_run` runs the seed, and fails with the old check. Seed 2000730291 is put here for its message, and because one of its plans has a gather at that index.
+- **2301960166.** Seen: the output's two packs lie only on rover-1 and rover-4. Rot hits rover-4 at 1,321,166 s, and it reports none in these packs, which nobody reads.
+  The case keeps the default `scrub` of 7 sols, but ends four days after the rot. A copy of it that may last 400,000 s longer passes. Such a case should last for a whole `scrub` after its last rot.
+- **3002730363.** Seen: the fleet has no archive, and the other two rovers have no room for a frame of 40 MB. Relay-1 holds 244 of its 400 MB, so the frame would take it over five eighths.
+  That limit has since been lifted for such fleets. The seed was not run just before and after that change.
+- **3002730079.** It differs from 3000740039, in which all nodes hold the same terms.

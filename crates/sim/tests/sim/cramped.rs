@@ -236,3 +236,29 @@ fn tasks_whose_inputs_take_turns_on_the_disk_run_without_long_gaps() {
     let minutes = minutes_for_inputs_of(350 * MB);
     assert!(minutes < 60, "the node stood idle for most of {minutes} minutes");
 }
+
+/// Whether a rover gets an input of 40 MB by way of a lander of 700 MB, which has first been offered
+/// this many datasets of 10 MB.
+fn runs_beyond_a_small_lander(datasets: u32) -> bool {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['frame']\nnodes = ['rover-1']\n\
+        runtime = '1m'\noutput_size = '1 kB'\ndeadline = '9h'";
+    let landers = "storage = '1 TB'\nslots = 1\n\
+        [[node]]\nname = 'lander-2'\nrole = 'lander'\nstorage = '700 MB'\nslots = 1";
+    let script = Script::new().rovers(1, "64 GB").nodes("lander", 1, landers);
+    let mut world = script.submit("lander-1", plan).start();
+    let [rover, home, small] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(rover, small, FAST);
+    world.connect(small, home, FAST);
+    put_all(&mut world, home, &["kept"], datasets, 10 * MB);
+    world.run_for(HOUR).unwrap();
+    world.put_now(home, "frame", 40 * MB).unwrap();
+    world.wait_for(96 * HOUR, |world| world.audit().runners("t") == [rover]).unwrap()
+}
+
+/// As in seed 2301960306.
+#[test]
+#[should_panic(expected = "the input does not cross")]
+fn known_issue_an_input_crosses_a_full_lander_whose_neighbours_have_room() {
+    assert!(runs_beyond_a_small_lander(10));
+    assert!(runs_beyond_a_small_lander(70), "the input does not cross");
+}

@@ -8,7 +8,7 @@ use corvid_sim::swarm::Case;
 use corvid_sim::{Script, Simulation};
 
 use super::{DAY, LIGHT_TIME, Sky, has, tasks};
-use crate::{MB, Outcome, audited};
+use crate::{FAST, MB, Outcome, audited};
 
 /// By then the cut of the second hour has faded from what is usual.
 const SETTLED: Millis = 2 * DAY;
@@ -68,10 +68,10 @@ fn the_swarms_result_for_a_far_node_is_delivered() {
 }
 
 /// Six landers stand in a row, a hop by letter apart. Each restarts once in every `period`, in turn.
-fn accepted_with_restarts_every(period: Millis) -> u64 {
+fn row_with_restarts_every(period: Millis, post_ends: Millis) -> Simulation {
     let names = [1, 2, 3, 4, 5, 6].map(|it| format!("lander-{it}"));
     let sky = names.windows(2).fold(Sky::default(), |sky, pair| {
-        sky.row((0, 3 * DAY), [&pair[0], &pair[1]], [20_000_000; 2], LIGHT_TIME)
+        sky.row((0, post_ends), [&pair[0], &pair[1]], [20_000_000; 2], LIGHT_TIME)
     });
     let plan = format!("witnesses = {names:?}\n{}", tasks("out", "lander-1"));
     let script = Script::new().landers(6).file("contacts.csv", &sky.file());
@@ -81,7 +81,11 @@ fn accepted_with_restarts_every(period: Millis) -> u64 {
         world.inject(NodeId((turn % 6) as u16), FaultKind::Crash { lasting: MINUTE });
     }
     assert!(world.audit().was_saved("out/1"));
-    audited(world).accepted
+    world
+}
+
+fn accepted_with_restarts_every(period: Millis) -> u64 {
+    audited(row_with_restarts_every(period, 3 * DAY)).accepted
 }
 
 /// A known issue. No term opens, as in seed 3001200334.
@@ -90,4 +94,27 @@ fn accepted_with_restarts_every(period: Millis) -> u64 {
 fn witnesses_that_are_hops_apart_accept_though_each_restarts_every_two_hours() {
     assert_eq!(accepted_with_restarts_every(2 * DAY), 10);
     assert_eq!(accepted_with_restarts_every(2 * HOUR), 10, "results wait for a term");
+}
+
+/// After two days of proposals that failed, so many of the six come together. The rest are destroyed.
+fn accepted_soon_after_a_meeting_of(survivors: usize) -> u64 {
+    let mut world = row_with_restarts_every(2 * HOUR, 2 * DAY);
+    world.run_for(HOUR).unwrap();
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    for &lost in &all[survivors..] {
+        world.inject(lost, FaultKind::Destroy);
+    }
+    world.run_for(6 * HOUR).unwrap();
+    world.connect_all(&all[..survivors], FAST);
+    world.run_for(6 * HOUR).unwrap();
+    audited(world).accepted
+}
+
+/// A known issue. The pause between proposals goes by the age of the dead node's last letter, as in
+/// seed 3000740039.
+#[test]
+#[should_panic(expected = "results wait for a term")]
+fn linked_witnesses_accept_soon_though_one_that_wrote_letters_is_destroyed() {
+    assert_eq!(accepted_soon_after_a_meeting_of(6), 10);
+    assert_eq!(accepted_soon_after_a_meeting_of(5), 10, "results wait for a term");
 }
