@@ -32,6 +32,17 @@ impl OrderId {
     pub fn for_one_rival(self) -> Self {
         Self { start: StartId { node: CHOOSER, ..self.start }, ..self }
     }
+
+    /// Whether it is passed on to the plan's rivals.
+    fn is_for_file(self) -> bool {
+        self.start.node < CHOOSER && self.number > UNTOLD_ORDERS
+    }
+
+    /// The id under which it undoes the `other`. An order for one rival leaves that standing in the rest.
+    fn name_for(self, other: Self) -> Self {
+        let is_narrower = self.start.node == CHOOSER && other.is_for_file();
+        if is_narrower { other.for_one_rival() } else { other }
+    }
 }
 
 /// Orders are numbered from above this. A cancel with a lower number is from before disk format 1.7, when
@@ -88,7 +99,12 @@ impl Tallies {
 
     fn standing(&self) -> impl Iterator<Item = OrderId> {
         let standing = self.0.iter().filter(|(_, tally)| tally.stands());
-        standing.map(|&(start, tally)| OrderId { start, number: tally.given })
+        let ids = standing.map(|&(start, tally)| OrderId { start, number: tally.given });
+        ids.filter(|id| !(id.is_for_file() && self.has_undone(id.for_one_rival())))
+    }
+
+    fn has_undone(&self, id: OrderId) -> bool {
+        self.0.iter().any(|(start, it)| *start == id.start && it.undone >= id.number)
     }
 
     fn any_stands(&self) -> bool {
@@ -112,10 +128,12 @@ pub struct Stops {
 impl Stops {
     /// A cancel that undoes these retries, and the earlier ones of their starts.
     pub fn cancel(id: OrderId, retries: impl IntoIterator<Item = OrderId>) -> Self {
+        let retries = retries.into_iter().map(|it| id.name_for(it));
         Self { cancels: Tallies::given(id), retries: Tallies::undone(retries) }
     }
 
     pub fn retry(id: OrderId, cancels: impl IntoIterator<Item = OrderId>) -> Self {
+        let cancels = cancels.into_iter().map(|it| id.name_for(it));
         Self { cancels: Tallies::undone(cancels), retries: Tallies::given(id) }
     }
 
@@ -167,8 +185,8 @@ impl Stops {
         // A replacement settles cancels that must stand in a rival until that is replaced too.
         let mut stops = if self.replaced_at().is_some() { Self::default() } else { self.clone() };
         for Tallies(tallies) in [&mut stops.cancels, &mut stops.retries] {
-            tallies.retain(|(start, it)| {
-                start.node < CHOOSER && it.given.max(it.undone) > UNTOLD_ORDERS
+            tallies.retain(|&(start, it)| {
+                OrderId { start, number: it.given.max(it.undone) }.is_for_file()
             });
         }
         stops
@@ -212,5 +230,41 @@ impl Lattice for Stops {
     fn join(&mut self, other: &Self) {
         self.cancels.join(&other.cancels);
         self.retries.join(&other.retries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(node: u8, number: u32) -> OrderId {
+        let start = StartId { node: NodeId(node.into()), nonce: [node; 6] };
+        OrderId { start, number: UNTOLD_ORDERS + number }
+    }
+
+    #[test]
+    fn a_retry_for_one_rival_leaves_the_other_cancelled() {
+        for node in [2, 3] {
+            let mut other = Stops::cancel(id(2, 1), []);
+            let mut chosen = other.of_file();
+            chosen.join(&Stops::retry(id(node, 2).for_one_rival(), chosen.standing_cancels()));
+            other.join(&chosen.of_file());
+            chosen.join(&other.of_file());
+            assert!(other.is_cancelled());
+            assert!(!chosen.is_cancelled() && !chosen.is_overridden());
+            chosen.join(&Stops::cancel(id(2, 3), chosen.standing_retries()));
+            assert!(chosen.is_cancelled());
+        }
+    }
+
+    #[test]
+    fn a_cancel_for_one_rival_leaves_the_other_retried() {
+        let mut other = Stops::cancel(id(2, 1), []);
+        other.join(&Stops::retry(id(3, 1), []));
+        let mut chosen = other.of_file();
+        chosen.join(&Stops::cancel(id(2, 2).for_one_rival(), chosen.standing_retries()));
+        other.join(&chosen.of_file());
+        chosen.join(&other.of_file());
+        assert!(chosen.is_cancelled() && !other.is_cancelled());
     }
 }
