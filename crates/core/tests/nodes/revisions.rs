@@ -308,3 +308,26 @@ fn a_redo_keeps_the_home_that_the_file_names_until_that_is_retired() {
         assert_eq!(redo.def().home(), expected);
     }
 }
+
+#[test]
+fn a_corrected_file_adds_a_tag_to_an_input_or_takes_it_away() {
+    for is_added in [false, true] {
+        let mut bench = Bench::new();
+        let survey = |word| small("p", &[("map", word, &[])]);
+        let reader = |input: &str| small("q", &[("route", "", &[input])]);
+        let current = |bench: &Bench, name| bench.hosts[0].node.inspect(0).latest(name).unwrap();
+        let p = bench.submit(0, &survey("1"));
+        let q = is_added.then(|| bench.submit(0, &reader("map")));
+        revise(&mut bench, 0, p, survey("2")).unwrap();
+        let second = current(&bench, "map");
+        let q = q.unwrap_or_else(|| bench.submit(0, &reader(&second)));
+        let file = reader(if is_added { &second } else { "map" });
+        assert_eq!(revise(&mut bench, 0, q, file.clone()), Ok([0, 1, 0]));
+        assert_eq!(revise(&mut bench, 0, q, file), Ok([1, 0, 0]));
+        revise(&mut bench, 0, p, survey("3")).unwrap();
+        let node = bench.hosts[0].node.inspect(0);
+        let task = node.producer(&current(&bench, "route")).unwrap();
+        let expected = if is_added { second } else { current(&bench, "map") };
+        assert_eq!(node.plan(task.plan).unwrap().inputs(task.index), [expected]);
+    }
+}

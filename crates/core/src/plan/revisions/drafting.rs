@@ -164,8 +164,13 @@ impl<'p> Drafting<'p> {
             let cause = format!("this node does not follow {}; ask the plan's home", old.name);
             return Err(PlanError::of_plan(cause));
         };
+        // A name and its latest version are the same data, but only the name follows revisions.
+        let as_written = self.file.inputs(task);
+        if as_written != self.versions.inputs_as_written(old.task, old.plan) {
+            return Ok(false);
+        }
         let mut inputs = Vec::new();
-        for input in self.file.inputs(task) {
+        for input in as_written {
             let Ok(latest) = self.versions.current(&input) else { return Ok(false) };
             inputs.push(Some(latest));
         }
