@@ -122,6 +122,10 @@ impl Inspector<'_> {
                 true => self.plan(id).cloned(),
                 false => plans.in_effect(id, &self.node.cx.fleet),
             };
+            if file.is_some() {
+                // A revision delivers the tasks that it takes along to these.
+                state.homes.retain(|&home| !self.is_retired(home));
+            }
             Some(state)
         };
         let gone = file.map_or_else(Vec::new, |file| self.gone_of(&found, file));
@@ -262,13 +266,7 @@ impl Kin {
         let relative = |(state, plan): (&PlanState, &Arc<Plan>)| Relative {
             id: state.id,
             plan: plan.clone(),
-            homes: state
-                .homes
-                .iter()
-                .copied()
-                .take(1)
-                .filter(|&it| self.fleet.contains(it))
-                .collect(),
+            homes: state.homes.iter().copied().filter(|&it| self.fleet.contains(it)).collect(),
             begins: state.header.submitted,
             health: health(state, &self.gone),
             amended: amendments(state),

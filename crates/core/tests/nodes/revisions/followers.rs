@@ -224,3 +224,17 @@ fn a_node_that_took_a_plan_over_leads_its_revision() {
     let revision = node.plan_state(node.plans_named("p@r1")[0]).unwrap();
     assert_eq!(revision.homes, [NodeId(1), NodeId(0)]);
 }
+
+#[test]
+fn a_follower_is_delivered_to_every_home_of_its_plan() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let routes = |word| small("q", &[("route", word, &["mesh"])]);
+    let (p, q) = (bench.submit(0, &meshes("1")), bench.submit(5, &routes("1")));
+    for (plan, file) in [(q, routes("2")), (p, meshes("2"))] {
+        finish(&mut bench, [p, q]);
+        revise(&mut bench, 0, plan, file).unwrap();
+    }
+    let (node, task) = (bench.hosts[0].node.inspect(0), latest(&bench, q)[0].task);
+    assert!(node.plan(task.plan).unwrap().deliver(task.index).contains(&NodeId(5)));
+}
