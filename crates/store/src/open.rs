@@ -24,7 +24,7 @@ use crate::sent::Found;
 use crate::store::{Pack, Shared, State, Store};
 use crate::survey::{self, Survey};
 use crate::table::{self, Changes, Contents, Table, undecodable};
-use crate::tally::{self, Tally};
+use crate::tally::{self, Handling, Tally};
 use crate::vault::Lookups;
 use crate::{copied, log, mend, rebuild, salvage, unmapped};
 
@@ -73,9 +73,10 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     reserve.spend_on(|| found.mark(dir))?;
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let stats = heap::stats(&heap_dir)?;
-    let is_copy = tally::is_copy(dir, &stats);
+    let handling = tally::handling(dir, &stats);
+    let is_copy = handling == Handling::Copied;
     let files = heap::lengths(stats);
-    if is_copy || owner.as_ref().is_some_and(|owner| owner.is_old) {
+    if handling != Handling::Untouched || owner.as_ref().is_some_and(|owner| owner.is_old) {
         reserve.spend_on(|| copied::make_durable(dir))?;
     }
 

@@ -52,10 +52,21 @@ fn digest(heap: &BTreeMap<u64, Stat>) -> u64 {
     })
 }
 
-/// Whether the store may be a copy of another, and has not been [adopted](Tally::adopt).
-pub fn is_copy(dir: &Path, heap: &BTreeMap<u64, Stat>) -> bool {
+/// What other programs have done to a store since a node last wrote it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Handling {
+    Untouched,
+    /// Its packs are as a clean stop left them, but may have been written again, and not synced.
+    Touched,
+    /// It may be a copy of another, and has not been [adopted](Tally::adopt).
+    Copied,
+}
+
+pub fn handling(dir: &Path, heap: &BTreeMap<u64, Stat>) -> Handling {
     let path = directory::small_file(dir, TALLY);
-    let (Ok(bytes), Ok(file)) = (fs::read(&path), path.metadata()) else { return false };
+    let (Ok(bytes), Ok(file)) = (fs::read(&path), path.metadata()) else {
+        return Handling::Untouched;
+    };
     // Before format 1.7 there was only the count.
     let noted = |at| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let is_reborn = bytes.get(BIRTH_OFFSET..WRITTEN_OFFSET).is_some_and(|it| it != birth(&file));
@@ -67,7 +78,13 @@ pub fn is_copy(dir: &Path, heap: &BTreeMap<u64, Stat>) -> bool {
     let is_touched = own.changed > own.written
         || noted(WRITTEN_OFFSET).is_some_and(|it| rewritten.saturating_sub(it) > TIME_STEP_S)
         || heap.values().any(|it| it.changed > it.written.max(own.changed));
-    is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap))
+    if is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap)) {
+        Handling::Copied
+    } else if is_touched {
+        Handling::Touched
+    } else {
+        Handling::Untouched
+    }
 }
 
 /// Whether the count has not been written since its file was made, as in a copy with or without its times.
@@ -135,5 +152,20 @@ impl Tally {
             self.is_synced = true;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_of_what_a_clean_stop_left_does_not_pass_for_no_restore() {
+        let (dir, heap) = (tempfile::tempdir().unwrap(), BTreeMap::new());
+        let mut tally = Tally::set(dir.path(), 1, false).unwrap();
+        tally.close(&heap).unwrap();
+        assert_eq!(handling(dir.path(), &heap), Handling::Untouched);
+        tally.file.set_modified(UNIX_EPOCH).unwrap();
+        assert_eq!(handling(dir.path(), &heap), Handling::Touched);
     }
 }
