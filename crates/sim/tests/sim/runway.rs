@@ -177,11 +177,14 @@ fn nor_do_they_after_six_days() -> Outcome {
 fn work_goes_on_beside_full_landers(script: Script, rounds: u32) -> Outcome {
     let plan = tasks("mesh", "38..38", "nodes = ['rover-1', 'rover-2']");
     let script = script.nodes("lander", 2, "storage = '300 MB'\nslots = 0");
-    let mut team = Team::beside(script.submit("lander-1", &plan));
+    let late = format!("start = 'sol 2 20:00'\n{}", plan.replace("mesh", "late"));
+    let mut team = Team::beside(script.submit("lander-1", &plan).submit("lander-1", &late));
     for round in 0..rounds {
         team.play(1, [40, 40])?;
         assert_eq!(team.report(team.rovers[0]).runway, None, "in round {round}");
         assert!(round < 39 || team.world.audit().was_saved("mesh/38/0/0"));
+        let is_late_saved = team.world.audit().was_saved("late/38/0/0");
+        assert!((60..74).contains(&round) || is_late_saved == (round >= 74), "in round {round}");
     }
     audited(team.world);
     Ok(())
