@@ -47,7 +47,6 @@ pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
 use self::keeper::Keeper;
 use self::log::Log;
-use self::naming::Comparison;
 use self::openings::Held;
 use self::places::{Places, Survey};
 pub use self::program::find as find_program;
@@ -114,7 +113,6 @@ struct Lessons {
     terms: Terms,
     traces_all: bool,
     output: &'static str,
-    comparison: Option<Comparison>,
     survey: Survey,
 }
 
@@ -330,20 +328,23 @@ impl Warden {
         let is_command = matches!(order.program, Program::Command { .. });
         let inputs = (is_command && order.access.is_none()).then(folder::state_of_inputs);
         let can_start_again = || inputs.as_ref().is_none_or(|it| *it == folder::state_of_inputs());
-        // A checkpoint would carry one path into a try under the other.
-        let can_change_path = || order.checkpoint.is_none() && can_start_again();
         let (terms, survey) = Default::default();
-        let mut next =
-            Lessons { terms, traces_all: true, output: OUTPUT, comparison: None, survey };
+        let mut next = Lessons { terms, traces_all: true, output: OUTPUT, survey };
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             let tried = self.supervise(order, program, &mut next, log);
             self.folder.unlock()?;
-            let strays = LazyCell::new(|| naming::find_strays(self.shared.folders()));
+            let stray = LazyCell::new(|| naming::find_stray(self.shared.folders()));
             match tried {
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
                     if !self.may_be_shut_down
                         && next.survey.end_if_intrusive()
+                        && can_start_again() => {}
+                // A checkpoint would let the next try begin past the cause of the failure.
+                Err(Fault::Task(_))
+                    if !self.may_be_shut_down
+                        && order.checkpoint.is_none()
+                        && next.survey.excuses_failure()
                         && can_start_again() => {}
                 Ok(Try::Last(doubt)) if prints || !is_command => return Ok(doubt),
                 Ok(Try::Last(doubt)) if next.output == PLAIN_OUTPUT => {
@@ -352,27 +353,21 @@ impl Warden {
                 }
                 Ok(Try::Last(_))
                     if next.survey.misaims.is_none()
-                        && next.comparison.is_none()
                         && naming::is_output_empty()
-                        && strays.is_empty()
+                        && stray.is_none()
                         && *self.can_hold_calls
                         && can_start_again() =>
                 {
                     next.survey.look_for_misaims();
                 }
-                Ok(Try::Last(_))
-                    if next.comparison.is_none() && !strays.is_empty() && can_change_path() =>
-                {
-                    next.comparison = Comparison::begin(&strays, &self.folder.work());
-                    naming::refuse(next.comparison.is_none().then(|| strays[0].clone()))?;
-                }
                 Ok(Try::Last(doubt)) => {
-                    let lost = || next.survey.misaims.as_ref()?.find_lost();
-                    match next.comparison.take() {
-                        Some(comparison) => comparison.conclude(Some(&strays))?,
-                        None => naming::refuse(strays.first().cloned().or_else(lost))?,
-                    }
-                    if !(can_change_path() && naming::needs_plain_name()) {
+                    let misaims = next.survey.misaims.as_ref();
+                    naming::refuse(stray.clone().or_else(|| misaims?.find_lost()))?;
+                    // A checkpoint would carry one name into a try under the other.
+                    if !(order.checkpoint.is_none()
+                        && naming::needs_plain_name()
+                        && can_start_again())
+                    {
                         return Ok(doubt);
                     }
                     next.output = PLAIN_OUTPUT;
@@ -383,10 +378,6 @@ impl Warden {
                 }
                 Err(Fault::Traced) => next.traces_all = false,
                 Err(Fault::Outgrown) => stays_in_memory = false,
-                Err(fault @ Fault::Task(_)) if !self.may_be_shut_down => {
-                    next.comparison.map_or(Ok(()), |it| it.conclude(None))?;
-                    return Err(fault);
-                }
                 Err(fault) => return Err(fault),
             }
             if !can_start_again() {
@@ -468,12 +459,11 @@ impl Warden {
         // An earlier pause does this run no harm.
         self.keeper.as_ref().map(Keeper::has_told_of_pause);
         let mut steps = Steps::begin(lessons.traces_all);
-        let output = lessons.comparison.as_ref().map_or(lessons.output, |it| &it.path);
         let started = match &order.program {
             Program::Command { template, args } => sys::spawn(
                 &launch,
                 program,
-                &fill(template, &order.inputs, args, output),
+                &fill(template, &order.inputs, args, lessons.output),
                 filter.as_deref(),
             ),
             Program::Synthetic(args) => {

@@ -8,9 +8,6 @@ use std::path::{Path, PathBuf};
 use super::{Fault, folder};
 use crate::protocol::{CHECKPOINT, OUTPUT, PLAIN_OUTPUT};
 
-/// How many folders below its deepest stray file a program may go, and still climb to the root.
-const SPARE_DEPTH: usize = 16;
-
 /// The first place that a process was seen to take for `{output}` after it had changed folder.
 /// Not every such write shows it, so this can fail a run but never excuse a stray file.
 #[derive(Default)]
@@ -35,52 +32,12 @@ impl Misaims {
     }
 }
 
-/// The files that may have been meant for the output. Only a [`Comparison`] tells them from scratch files.
-pub fn find_strays<'a>(shared: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
+/// A file that may have been meant for the output. Nothing tells it from a scratch file.
+pub fn find_stray<'a>(shared: impl Iterator<Item = &'a Path>) -> Option<PathBuf> {
     let work = Path::new(".");
-    Vec::from_iter(shared.chain([work]).flat_map(folder::files).filter(|file| {
+    shared.chain([work]).flat_map(folder::files).find(|file| {
         file.iter().any(|part| part == OUTPUT) && !is_in_place(file, work) && differs(file)
-    }))
-}
-
-/// Clears a try that left stray files, if another leaves the same under a path that no change of folder can lose.
-///
-/// That path climbs past the root, so it can also be joined to any folder. It never decides a result alone,
-/// since a program may cut it at its first dot, or join it to a scratch folder.
-pub struct Comparison {
-    pub path: String,
-    stray: PathBuf,
-    remains: Remains,
-}
-
-/// The hash of the output, and each stray file's path from the output's name on.
-#[derive(PartialEq)]
-struct Remains(blake3::Hash, Vec<PathBuf>);
-
-impl Remains {
-    fn of(strays: &[PathBuf]) -> Option<Self> {
-        let mut hasher = blake3::Hasher::new();
-        let mut names = Vec::from_iter(strays.iter().map(|it| in_place(it)));
-        names.sort();
-        read_output(&mut hasher).then(|| Self(hasher.finalize(), names))
-    }
-}
-
-impl Comparison {
-    /// `None` if there is nothing to compare, or a script might split the path into words.
-    pub fn begin(strays: &[PathBuf], work: &Path) -> Option<Self> {
-        let is_plain = |it: char| it.is_alphanumeric() || "/._-".contains(it);
-        let folder = work.to_str().filter(|it| it.chars().all(is_plain) && !is_output_empty())?;
-        let deepest = strays.iter().map(|it| it.iter().count()).max()?;
-        let climb = vec![".."; work.iter().count() + deepest + SPARE_DEPTH].join("/");
-        let (stray, remains) = (strays[0].clone(), Remains::of(strays)?);
-        Some(Self { path: format!("{climb}{folder}/{OUTPUT}"), stray, remains })
-    }
-
-    /// Takes the stray files of the try under its path, or `None` if that failed.
-    pub fn conclude(self, strays: Option<&[PathBuf]>) -> Result<(), Fault> {
-        refuse((strays.and_then(Remains::of) != Some(self.remains)).then_some(self.stray))
-    }
+    })
 }
 
 fn is_in_place(path: &Path, work: &Path) -> bool {
@@ -93,23 +50,7 @@ pub fn is_output_empty() -> bool {
 
 /// Whether the output lacks an equal copy of a file that has its name in its path.
 fn differs(file: &Path) -> bool {
-    hash_of(file) != hash_of(&in_place(file))
-}
-
-fn in_place(stray: &Path) -> PathBuf {
-    stray.iter().skip_while(|&part| part != OUTPUT).collect()
-}
-
-/// Gives whether all of it could be read.
-fn read_output(sink: &mut impl Write) -> bool {
-    let path = Path::new(OUTPUT);
-    match path.symlink_metadata() {
-        Ok(it) if it.is_dir() => corvid_tree::pack(path, sink).is_ok(),
-        Ok(it) if it.is_file() => {
-            File::open(path).and_then(|mut it| io::copy(&mut it, sink)).is_ok()
-        }
-        _ => false,
-    }
+    hash_of(file) != hash_of(&PathBuf::from_iter(file.iter().skip_while(|&part| part != OUTPUT)))
 }
 
 /// Fails for this file, or for one in the folder that `{output}` once was, if the output has none.
@@ -131,9 +72,13 @@ fn hash_of(path: &Path) -> Option<blake3::Hash> {
 
 /// Whether the output holds its own name, and the program has no other use for the plain one.
 pub fn needs_plain_name() -> bool {
-    let mut seeker = Seeker::default();
+    let (mut seeker, path) = (Seeker::default(), Path::new(OUTPUT));
     // Any error comes again when the output is collected.
-    read_output(&mut seeker);
+    match path.symlink_metadata() {
+        Ok(it) if it.is_dir() => _ = corvid_tree::pack(path, &mut seeker),
+        Ok(it) if it.is_file() => _ = File::open(path).map(|mut it| io::copy(&mut it, &mut seeker)),
+        _ => {}
+    }
     seeker.has_found && fs::symlink_metadata(PLAIN_OUTPUT).is_err()
 }
 

@@ -21,6 +21,8 @@ use crate::protocol::Order;
 const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
 /// Room for the semaphores that a run is making at any moment.
 const SEMAPHORE_BYTES: u64 = 1 << 20;
+/// How many tries may fail before the warden has seen a call of theirs.
+const MOST_UNSEEN_FAILURES: u32 = 3;
 
 /// What the tries of a run have shown of its writes.
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub struct Survey {
     may_have_interrupted: bool,
     is_over: bool,
     has_semaphores: bool,
+    has_failed_unseen: bool,
+    unseen_failures: u32,
     /// `None` until a try has called for them.
     pub misaims: Option<Misaims>,
 }
@@ -38,6 +42,12 @@ impl Survey {
     pub fn look_for_misaims(&mut self) {
         (self.may_have_interrupted, self.is_over) = (false, false);
         self.misaims = Some(Misaims::default());
+    }
+
+    /// Whether the last try may have failed only for being watched. The next is watched alike.
+    pub fn excuses_failure(&mut self) -> bool {
+        self.unseen_failures += 1;
+        std::mem::take(&mut self.has_failed_unseen) && self.unseen_failures <= MOST_UNSEEN_FAILURES
     }
 
     /// Whether the last try must be made again, with no openings held up but those like a semaphore's.
@@ -58,6 +68,7 @@ pub struct Places<'a> {
     /// Whether the run can write anywhere.
     is_unconfined: bool,
     held: Held,
+    has_seen_call: bool,
 }
 
 impl<'a> Places<'a> {
@@ -91,7 +102,16 @@ impl<'a> Places<'a> {
         let needed = held.entries.then(|| needed_by(order)).into_iter().flatten();
         let needed = needed.flat_map(|it| it.canonicalize()).chain([slot.to_owned()]).collect();
         let semaphores = Semaphores::default();
-        Ok(Self { survey, needed, semaphores, rooms, closed, is_unconfined, held })
+        Ok(Self {
+            survey,
+            needed,
+            semaphores,
+            rooms,
+            closed,
+            is_unconfined,
+            held,
+            has_seen_call: false,
+        })
     }
 
     /// The calls of which it must be told.
@@ -114,6 +134,7 @@ impl<'a> Places<'a> {
 
     /// A call of the thread with this folder in `/proc` is held up.
     pub fn note_caller(&mut self, thread: &Path) -> io::Result<()> {
+        self.has_seen_call = true;
         let is_at_risk = || Caller::of(thread).is_some_and(|it| it.may_be_interrupted());
         if self.held.openings {
             self.survey.may_have_interrupted |= is_at_risk();
@@ -126,7 +147,7 @@ impl<'a> Places<'a> {
 
     /// It may have failed of a call that a signal ended before the warden had seen any.
     pub fn note_failure(&mut self) {
-        self.survey.may_have_interrupted |= self.held.openings;
+        self.survey.has_failed_unseen = self.held.openings && !self.has_seen_call;
     }
 
     /// The run is about to make or write what lies at this path.

@@ -154,32 +154,6 @@ pub async fn a_run_that_leaves_its_output_elsewhere_fails() {
     fails(Rig::new().run(&filling(&script), &[]).await, "left output at");
 }
 
-pub async fn a_scratch_file_may_have_the_outputs_name_but_hides_no_loss() {
-    const DRAFT: &str = "d=$(mktemp -d)/$(basename $0); seq 2 -1 1 > $d; sort $d > $0";
-    for rig in every_layout() {
-        for script in [
-            DRAFT,
-            "o=$PWD/$0; d=${o##*/}; cd $(mktemp -d); seq 2 -1 1 > $d; sort $d > $o",
-            "seq 2 > $0; mkdir logs; mktemp -u > logs/$(basename $0)",
-            "mkdir build; cd build; seq 2 > $0; mv $0 ..",
-            "o=$PWD/$0; cd $(mktemp -d); seq 2 -1 1 > $0; sort $0 > $o; rm $0",
-        ] {
-            assert_eq!(text(rig.sh(script).await), "1\n2\n", "{script}");
-        }
-        assert_eq!(text(rig.sh(&format!("{DRAFT}; basename $0 > $0")).await), "output\n");
-        for loss in [
-            "cd a; echo 3 >> $0",
-            "cd a; o=$PWD/$0; cd ..; echo 3 >> $o",
-            "cd ${d%/*}; echo 3 >> $0",
-            "(cd a; echo 3 >> $0); rm -r a",
-            "cd a; echo 3 >> ${0%%.*}; :",
-            "cd a; case $0 in *..*) ;; *) echo 3 >> $0; esac",
-        ] {
-            fails(rig.sh(&format!("{DRAFT}; mkdir a; {loss}")).await, "left output at");
-        }
-    }
-}
-
 pub async fn output_that_a_change_of_folder_has_lost_without_a_trace_fails_the_run() {
     for rig in every_layout() {
         for script in [

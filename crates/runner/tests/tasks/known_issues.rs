@@ -66,8 +66,9 @@ pub async fn a_part_of_the_output_that_is_written_to_a_removed_folder_is_lost_un
     assert_eq!(text(Rig::new().sh(ignores_error).await), "1\n", "this is no longer a known issue");
 }
 
-pub async fn a_scratch_file_that_is_named_by_the_outputs_whole_path_fails_the_run() {
+pub async fn a_scratch_file_that_is_named_after_the_output_fails_the_run() {
     for script in [
+        "draft=$(mktemp -d)/$(basename $0); seq 2 -1 1 > $draft; sort $draft > $0",
         "seq 2 > $0; mkdir logs; echo done > logs/$0",
         "out=$PWD/$0; mkdir -p build/$0; cd build/$0; echo code > a.o; seq 2 > $out",
         "out=$PWD/$0; cd $(mktemp -d); seq 2 -1 1 > $0; sort $0 > $out",
@@ -77,13 +78,14 @@ pub async fn a_scratch_file_that_is_named_by_the_outputs_whole_path_fails_the_ru
     }
 }
 
-pub async fn a_scratch_file_with_the_outputs_name_fails_a_run_that_cannot_be_compared() {
-    let script = "echo draft > \"$(mktemp -d)/$(basename $0)\"; seq 2 > $0";
-    let keeps_checkpoints = kind(&["sh", "-c", script, "{output}", "{checkpoint}"]);
-    fails(Rig::new().run(&keeps_checkpoints, &[]).await, "left output at");
-    fails(Rig::new().sh(&format!("{script}; echo $0 >> $0")).await, "left output at");
-    let spaced = Rig::with(|root, settings| settings.dir = root.join("a b"));
-    fails(spaced.sh(script).await, "left output at");
+pub async fn a_run_fails_if_its_first_held_call_is_interrupted_in_every_try() {
+    let open = Rig::with(|_, settings| settings.sandbox = false);
+    let code = format!("{OPENS_UNSEEN}; assert is_open");
+    let outcome = open.run(&kind(&["python3", "-c", &code]), &[]).await;
+    assert!(
+        matches!(outcome, corvid_runner::Outcome::Failed { .. }),
+        "this is no longer a known issue"
+    );
 }
 
 pub async fn without_namespaces_a_process_that_handles_a_timer_gets_no_semaphore() {

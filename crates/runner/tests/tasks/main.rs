@@ -119,7 +119,6 @@ fn main() -> ExitCode {
             the_output_and_the_checkpoints_are_out_of_the_programs_way,
             the_path_of_the_output_can_be_joined_and_cut_at_its_first_dot,
             a_run_that_leaves_its_output_elsewhere_fails,
-            a_scratch_file_may_have_the_outputs_name_but_hides_no_loss,
             an_output_that_holds_its_path_is_the_same_on_every_node_and_release,
             a_variable_of_the_script_is_no_placeholder,
             a_placeholder_that_would_stay_as_text_fails_the_task,
@@ -188,8 +187,8 @@ fn main() -> ExitCode {
             a_run_that_its_node_suspends_gives_its_result,
         ],
         known_issues: [
-            a_scratch_file_that_is_named_by_the_outputs_whole_path_fails_the_run,
-            a_scratch_file_with_the_outputs_name_fails_a_run_that_cannot_be_compared,
+            a_scratch_file_that_is_named_after_the_output_fails_the_run,
+            a_run_fails_if_its_first_held_call_is_interrupted_in_every_try,
             without_namespaces_a_process_that_handles_a_timer_gets_no_semaphore,
             a_part_of_the_output_that_is_written_to_a_removed_folder_is_lost_unseen,
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,

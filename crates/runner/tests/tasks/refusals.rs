@@ -144,7 +144,11 @@ print(is_open)";
 
 pub async fn a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task() {
     let rig = Rig::with(|_, settings| settings.sandbox = false);
-    let code = format!("{OPENS_UNSEEN}; assert is_open");
+    let first_try = tempfile::tempdir().unwrap();
+    let code = format!(
+        "import os\nif not os.path.exists({0:?}): print(True); exit()\nos.rmdir({0:?})\n{OPENS_UNSEEN}; assert is_open",
+        first_try.path().to_str().unwrap()
+    );
     assert_eq!(text(rig.run(&kind(&["python3", "-c", &code]), &[]).await), "True\n");
 }
 
