@@ -169,10 +169,12 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - ["Every known pack is on two nodes" while results were lost](bugs/open-pack-gives-all-clear.md)
 - ["Only one copy" counted more datasets than it listed (W4)](bugs/w4-only-one-copy-count.md)
 - [`--json` printed two values, half a value or none](bugs/json-output-not-one-value.md)
+- [`--latest` served a redo that was built on a replaced result](bugs/outdated-redo-passes-for-latest.md)
 - [`--rekey` revoked the wrong key](bugs/rekey-revokes-wrong-key.md)
 - [`--timeout` did not end a command whose node was silent](bugs/timeout-ignored-by-silent-node.md)
 - [`amend` could apply its deadline and not its priority](bugs/amend-half-applied.md)
 - [`cancel --dry-run` of a revised plan counted no task](bugs/dry-run-misses-revision.md)
+- [`edition` said that a gather had its full result, which no plain read gave](bugs/edition-calls-unconfirmed-run-full.md)
 - [`fsck` passed a damaged list of sent packs](bugs/fsck-passes-damaged-sent-list.md)
 - [`fsck` refused a store on a read-only file system](bugs/fsck-refuses-read-only-store.md)
 - [`fsck` took a lost database for a wrong path](bugs/fsck-calls-lost-database-bad-input.md)
@@ -195,6 +197,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get` waited for a result that the feed had announced](bugs/get-refuses-result-after-its-event.md)
 - [`init` checked no change that was made in the signed file itself](bugs/init-in-place-skips-role-check.md)
 - [`init` could sign a torn bundle](bugs/init-signs-torn-bundle.md)
+- [`init` signed folders of a bundle that never existed together](bugs/bundle-torn-between-folders.md)
 - [`init` undid an interrupted rekey or retirement](bugs/cut-rekey-keeps-old-key.md)
 - [`ls --unsaved` left out accepted results](bugs/unsaved-omits-accepted-results.md)
 - [`nodes` left records out of a disk's use (K22)](bugs/k22-disk-use-leaves-out-records.md)
@@ -223,6 +226,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A bundle's files seem to lie on another device than its folders](bugs/bundle-files-on-another-device.md)
 - [A bundle's new version waits for a vouch that the node does not ask for](bugs/bundle-waits-for-unasked-vouch.md)
 - [A bundle's parts go to nodes that have the bundle](bugs/bundle-parts-drain.md)
+- [A bystander's old fleet file let one node outvote its whole run](bugs/old-fleet-file-lets-one-node-outvote.md)
+- [A cancel for the losing id of a file missed the winner's revision](bugs/rivals-cancel-misses-revised-task.md)
 - [A cancel missed the successor of an accepted task](bugs/cancel-misses-rerun-of-accepted.md)
 - [A cancel that crossed a revision was lost](bugs/cancel-lost-to-upstream-revision.md)
 - [A checkpoint could keep what a rotted program had made](bugs/checkpoint-keeps-rot.md)
@@ -246,6 +251,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A delivered result could not be read once a duplicate was accepted](bugs/delivered-result-unreadable-after-duplicate.md)
 - [A delivered result could not be read](bugs/delivered-event-not-readable.md)
 - [A delivered result on a flagged input is never announced](bugs/unconfirmed-result-unreadable-on-its-node.md)
+- [A destroyed witness that wrote letters delays the next term by a sol](bugs/dead-writer-delays-a-term.md)
 - [A disk that was mounted after the start lost what the node then confirmed](bugs/late-mount-loses-confirmed-puts.md)
 - [A displaced input was not fetched again before a cut](bugs/displaced-input-not-fetched-before-cut.md)
 - [A disputed task read `failed`, and ran again](bugs/disagreement-reads-failed-and-runs-again.md)
@@ -253,6 +259,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A dropped result passed for part of the plan](bugs/latest-leaves-dropped-result.md)
 - [A dry run for a standing plan promises an order that is then refused](bugs/standing-dry-run-promises-refused-order.md)
 - [A failed `fallocate` cut both runs](bugs/failed-fallocate-confirmed.md)
+- [A failed try was resumed from its own checkpoint, and accepted](bugs/failed-run-resumes-and-is-accepted.md)
 - [A far rover made a second plan of a file whose plan it listed](bugs/far-rover-doubles-known-plan.md)
 - [A far rover sealed a folder of results, and their readers were skipped](bugs/far-seal-skips-readers-of-results.md)
 - [A feed event was not marked if only an equal twin was withdrawn](bugs/feed-misses-withdrawn-twin.md)
@@ -261,6 +268,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A finished plan's outlook put late tasks in the wrong priority (W5)](bugs/w5-late-count-spread-evenly.md)
 - [A fleet file that was copied by hand was never synced](bugs/copied-fleet-file-never-synced.md)
 - [A fleet file that was copied to one node reached all](bugs/copy-to-one-node-reaches-all.md)
+- [A fleet of over 128 nodes missed a clash with stranded data](bugs/large-fleet-misses-stranded-clash.md)
+- [A fleet of three nodes missed a name that was put twice](bugs/three-nodes-miss-stranded-clash.md)
 - [A folder in a closed `/tmp` cut both runs](bugs/closed-tmp-subfolder-cuts-both-runs.md)
 - [A full `/tmp` cut both runs](bugs/full-tmp-cuts-both-runs.md)
 - [A full archive blocked repairs through its relay](bugs/full-archive-blocks-repair-by-relay.md)
@@ -269,6 +278,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A full rover had two empty landers delete pinned data](bugs/full-rover-deletes-landers-copies.md)
 - [A gate rounded large whole numbers](bugs/gate-rounds-large-whole-numbers.md)
 - [A gate takes two spellings of one large float for two numbers](bugs/gate-takes-one-float-for-two.md)
+- [A gather got no edition without the input of its priority](bugs/sealed-out-priority-stops-editions.md)
 - [A gather that was known to be short was accepted](bugs/known-short-gather-accepted.md)
 - [A gather that was revised away from its home lost its edition](bugs/revision-elsewhere-loses-edition.md)
 - [A gather with a finding was accepted as empty, and not skipped](bugs/gather-with-finding-not-skipped.md)
@@ -298,6 +308,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A library with two resolutions lost its coarse bands](bugs/classify-drops-coarse-bands.md)
 - [A limit that the node inherited cut a run](bugs/inherited-limit-cuts-sure-run.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
+- [A lone home that is only ever up briefly makes no repeats](bugs/briefly-up-home-makes-no-repeats.md)
+- [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
 - [A lost plan stopped every release](bugs/lost-plan-blocks-all-releases.md)
@@ -316,6 +328,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node runs a bundle whose files have lost their execute bits](bugs/bundle-modes-not-checked.md)
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
+- [A node whose data disk dropped out made a new store on the bare mount point](bugs/dropped-disk-loses-confirmed-puts.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)
 - [A pack that came by letter freed no inodes](bugs/letter-frees-no-inodes.md)
 - [A pack that needs two passes never arrives if its sender restarts between them](bugs/letters-restart-resends-from-zero.md)
@@ -334,6 +347,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A planet's coordinates spoilt the hazard map](bugs/map-coordinates-spoil-hazard-map.md)
 - [A power cut during `get` left empty files at their names](bugs/power-cut-empties-fetched-files.md)
 - [A power cut soon after a restore lost what the node had confirmed](bugs/power-cut-after-restore-loses-all.md)
+- [A power cut undid a restore over the old files](bugs/power-cut-after-restore-in-place.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
 - [A program that lists a bundle's folder gets another order on each node](bugs/bundle-lists-differ-between-nodes.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
@@ -356,13 +370,16 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A release deletes the inputs of a plan that the keepers have not heard of (K14)](bugs/k14-unheard-plan.md)
 - [A release froze the landers beside standing plans](bugs/standing-plans-freeze-release.md)
 - [A release froze the landers once a standing plan had often been paused](bugs/paused-standing-plan-freezes-release.md)
+- [A release missed distant data that was saved only on rovers](bugs/release-misses-data-on-far-rovers.md)
 - [A release with `?dry_run=true` deleted the data](bugs/unknown-parameter-still-releases.md)
 - [A repair freed a sound dataset whose file had a deleted pack's number](bugs/repair-frees-reused-file.md)
+- [A repaired lander saved nothing for 48 hours](bugs/repaired-lander-saves-nothing.md)
 - [A repeated `put -` bound the name to no bytes](bugs/repeated-put-of-stdin-stores-nothing.md)
 - [A repeated put stayed unsaved for long after a stall](bugs/standby-waits-without-a-limit.md)
 - [A replaced `readable` folder looked empty to a run](bugs/replaced-readable-folder-empties-run.md)
 - [A replaced result looked final, and a replaced task looked ready for a retry](bugs/replaced-task-looks-final.md)
 - [A restart beside a cut transfer deleted all released data](bugs/restart-beside-cut-transfer-deletes-all.md)
+- [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
 - [A restore of the whole folder went unnoticed](bugs/restored-keys-seal-short.md)
@@ -372,6 +389,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restored folder made a second plan of one file](bugs/restored-folder-two-plans.md)
 - [A restored store with one file that could not be opened did not start](bugs/restored-store-with-denied-file-stops.md)
 - [A resumed download kept damaged bytes](bugs/resumed-download-keeps-rot.md)
+- [A retry for one id of a file revived the other](bugs/retry-of-one-rival-revives-the-other.md)
 - [A retry that crossed a revision of 0.5.0 ran replaced tasks](bugs/upgrade-retry-runs-replaced-task.md)
 - [A retry that crossed a revision ran the replaced tasks, and no cancel stopped them](bugs/dropped-task-cannot-be-cancelled.md)
 - [A retry waited for a node that would never run it](bugs/retry-waits-for-node-that-never-runs-it.md)
@@ -380,9 +398,11 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revised plan read "all accepted" while it was overdue](bugs/revised-plan-reads-all-accepted.md)
 - [A revised reader of a gather got no editions](bugs/revised-reader-gets-no-edition.md)
 - [A revision cost another plan its edition](bugs/revision-takes-other-plans-edition.md)
+- [A revision gave its tasks to a home that was down](bugs/revision-waits-for-absent-home.md)
 - [A revision had a held result of its own plan deleted](bugs/revision-drops-own-held-input.md)
 - [A revision has a held result deleted](bugs/revision-drops-held-input.md)
 - [A revision ignored a new start](bugs/revision-ignores-new-start.md)
+- [A revision ignored a tag that was added to an input, or taken from it](bugs/revision-ignores-added-or-removed-tag.md)
 - [A revision kept a withdrawn result that a cancel had come too late for](bugs/revision-keeps-withdrawn-cancelled.md)
 - [A revision made a follower overwrite a planner's edit](bugs/revision-makes-follow-overwrite-edits.md)
 - [A revision missed a reader that was submitted long before its input](bugs/revision-misses-old-reader.md)
@@ -393,6 +413,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision of the plan that lost counted only in part](bugs/losing-rival-loses-revision.md)
 - [A revision on a rover replaced accepted results by tasks that could never run](bugs/revision-elsewhere-strands-accepted.md)
 - [A revision postponed another plan's gather](bugs/revision-postpones-other-plans-gather.md)
+- [A revision replaced an accepted result by a task that could not run](bugs/remade-input-strands-accepted-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
 - [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
@@ -404,6 +425,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A scratch file named `output` emptied the result](bugs/scratch-named-output-empties-result.md)
 - [A script fails if it enters a scratch folder and names a draft after its output](bugs/scratch-after-cd-fails-task.md)
 - [A script's own `${output}` emptied the result](bugs/own-output-variable-empties-result.md)
+- [A script's scratch folder led outside the task under a climbing path](bugs/climbing-path-leaves-scratch-folder.md)
 - [A seal lacked released names after a wipe under 0.4.0](bugs/wipe-before-upgrade-seals-short.md)
 - [A seal left out released frames after a wipe](bugs/wipe-after-release-seals-short.md)
 - [A seal left out what was sent before an upgrade](bugs/upgraded-wipe-seals-short.md)
@@ -431,6 +453,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A stand-in's partial page counted as whole](bugs/partial-page-counts-as-whole.md)
 - [A standing plan's file that was submitted on both sides of a rollout stayed two standing plans](bugs/standing-file-stays-two-plans.md)
 - [A standstill within a check went unseen](bugs/standstill-within-a-check.md)
+- [A start after a power cut read every pack](bugs/power-cut-reads-whole-store.md)
+- [A start that was cut short hid a restored backup](bugs/cut-start-hides-restored-backup.md)
 - [A start took a refused file if the last one had been edited](bugs/refused-file-runs-after-unsigned.md)
 - [A start with read-only keys, and then a wipe, made a seal short](bugs/read-only-keys-seal-short.md)
 - [A store of 0.3.0 does not start the first time without a free inode](bugs/early-store-needs-free-inodes.md)
@@ -448,22 +472,28 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task read `failed` on a provisional input, and then finished](bugs/failed-on-provisional-input-then-finishes.md)
 - [A task reads `failed` until its node is shown to be at fault](bugs/failure-excused-after-it-was-reported.md)
 - [A task stayed failed on a wrong run that had been released](bugs/released-wrong-run-never-refused.md)
+- [A task that a revision took along did not reach its plan's home](bugs/follower-misses-its-plans-home.md)
 - [A task that followed a revision waited for good for a result that was released](bugs/follower-waits-for-released-result.md)
 - [A task that is longer than a waking span holds its slot in every one](bugs/overlong-task-cut-every-wake.md)
 - [A task that is throttled in every start never ended](bugs/throttled-in-every-start.md)
 - [A task that overran short spans is held back in the long one in which it fits](bugs/task-misses-its-long-span.md)
+- [A task that was named like a redo lost the version that it named](bugs/namesake-loses-named-version.md)
 - [A task that was skipped between its two runs stayed saved](bugs/skipped-task-stays-saved.md)
 - [A task waited for its second run for good after a rollback](bugs/second-run-never-comes-after-rollback.md)
 - [A task was accepted as empty if its priority came from an empty result](bugs/empty-priority-finding-empties-gather.md)
 - [A task was closed in a term, and never became final](bugs/closed-in-a-plan-unknown-to-the-proposer.md)
 - [A task's page cancelled another plan's task (W7)](bugs/w7-order-for-other-plan.md)
+- [A team beside full landers reports a runway while a plan is ahead](bugs/full-landers-put-work-off.md)
 - [A team that showed a runway left new raw data on one disk, though a mate had room](bugs/short-runway-saves-nothing.md)
 - [A team that was cut off could not evict](bugs/cut-off-team-cannot-evict.md)
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
+- [A token that had made 16 hops did not leave for a second run](bugs/travelled-token-gets-no-second-run.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
 - [A version that a corrected file names is swapped by a later revision, if another of its inputs was given the same tag](bugs/corrected-file-loses-named-version.md)
 - [A vouch for a version that was taken back outranks `init --installed`](bugs/abandoned-vouch-outranks-init.md)
 - [A vouch for an earlier version made a node ignore `init --installed`](bugs/earlier-vouch-blocks-init-installed.md)
+- [A vouch that cannot be stored leaves the one before it](bugs/unstored-vouch-leaves-the-old-one.md)
+- [A wiped relay saved nothing for 48 hours](bugs/wiped-relay-saves-nothing.md)
 - [A wiped rover waits for its own frames](bugs/wiped-rover-waits-for-own-frames.md)
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
 - [A wrong wall clock sends datagrams while nobody listens](bugs/wrong-clock-misses-passes.md)
@@ -476,12 +506,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [ambiguous-unmade-repeat](bugs/ambiguous-unmade-repeat.md)
 - [amend-of-repeats-half-applied](bugs/amend-of-repeats-half-applied.md)
 - [An archive's header could fill a node's memory](bugs/tree-header-fills-memory.md)
+- [An emptied relay took a restart for a wipe](bugs/emptied-relay-saves-nothing.md)
 - [An empty cell in a spectrum erased the band after it](bugs/classify-drops-measured-bands.md)
 - [An empty folder is accepted if a script copies into `{output}` after a `cd`](bugs/copy-after-cd-accepted-empty.md)
 - [An empty result kept another off a disk that ignores case](bugs/empty-result-blocks-name-by-case.md)
 - [An emulated cut could let a later message through](bugs/flaky-cut-lets-a-message-through.md)
 - [An exchange that left one side level never ended](bugs/one-sided-level-jams-link-for-good.md)
 - [An idle reader of one dataset kept all of a deleted pack on the disk](bugs/idle-reader-pins-deleted-pack.md)
+- [An input does not cross a full lander](bugs/input-does-not-cross-full-lander.md)
 - [An interrupted `get` left its draft for good](bugs/interrupted-get-leaves-draft.md)
 - [An interrupted upgrade could not back out](bugs/interrupted-upgrade-no-way-back.md)
 - [An old kernel hid a killed step](bugs/old-kernel-misses-killed-step.md)
@@ -497,6 +529,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An orphaned `sleep` beside a helper failed the task](bugs/orphan-sleep-beside-helper-fails.md)
 - [An outdated forecast file stopped a fleet change, and then the node](bugs/old-forecast-blocks-fleet-change.md)
 - [An output that a revision adds comes from another run than those that it keeps, and nothing is flagged if the program varies](bugs/added-output-mixes-runs.md)
+- [An unconfirmed result was announced as soon as its input was flagged](bugs/unverified-result-is-announced.md)
 - [An unmounted program ran as the next version](bugs/old-mount-runs-as-new-version.md)
 - [An unsealed frame is never called lost if the home never had it](bugs/only-the-home-seeks-a-lost-frame.md)
 - [An upgrade cancelled a revision's tasks, and their released input was deleted](bugs/upgrade-cancels-revised-tasks.md)
@@ -642,6 +675,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [no-inodes-cuts-accepted-output](bugs/no-inodes-cuts-accepted-output.md)
 - [no-inodes-stops-node](bugs/no-inodes-stops-node.md)
 - [no-inotify-watch-stops-tasks](bugs/no-inotify-watch-stops-tasks.md)
+- [Nodes that know of a mismatch accept a run that was decided without it](bugs/known-mismatch-accepted-on-one-run.md)
 - [Nodes that restart within a few round trips](bugs/restarts-and-letters.md)
 - [Numbers in a plan reached the program with other digits](bugs/numbers-in-args-are-changed.md)
 - [Old releases froze a submission](bugs/old-releases-freeze-submit.md)
@@ -669,6 +703,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Open faults that have no test](bugs/open-without-a-test.md)
 - [Orders for a standing plan missed added tasks, and started replaced ones](bugs/standing-orders-miss-revision.md)
 - [outer-seal-hides-short-seal](bugs/outer-seal-hides-short-seal.md)
+- [Output that was written to its base name after a change of folder was lost unseen](bugs/base-name-after-cd-accepted-short.md)
 - [own-ctime-thrown-away](bugs/own-ctime-thrown-away.md)
 - [own-scratch-hides-full-disk](bugs/own-scratch-hides-full-disk.md)
 - [own-write-rerun-for-ever](bugs/own-write-rerun-for-ever.md)
@@ -779,6 +814,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Stowed data was still "saved" after its other keeper was retired](bugs/stowed-still-saved-after-loss.md)
 - [suspension-cuts-accepted-output](bugs/suspension-cuts-accepted-output.md)
 - [Tasks lost the field `empty`](bugs/tasks-drop-field-empty.md)
+- [Tasks of a version that no node runs waited for good](bugs/barred-earlier-version-waits-for-good.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
 - [Tests of cost failed by chance](bugs/cost-tests-fail-by-chance.md)
 - [The advice of `withdraw` hit another plan's results](bugs/withdraw-advice-hits-other-plan.md)
@@ -804,6 +840,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The last copy was deleted while its plan arrived](bugs/last-copy-deleted-while-plan-arrives.md)
 - [The lease of a retired node's old task began again](bugs/ended-lease-begins-again.md)
 - [The limits of the manual](bugs/limits-of-the-manual.md)
+- [The only node that could run a task never made a third run](bugs/only-able-node-never-runs-again.md)
 - [The outlook gives up on work that others are about to claim](bugs/outlook-gives-up-on-lost-rover.md)
 - [The outlook ignored second runs](bugs/outlook-ignores-second-runs.md)
 - [The outlook said that a rover had not heard of a plan that it was running (W6)](bugs/w6-unaware-holder.md)
@@ -824,6 +861,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The top bar spoke for a node that had not answered (W9)](bugs/w9-stale-top-bar.md)
 - [The tracer cut a sure run](bugs/tracer-cuts-sure-run.md)
 - [The tracer cut both runs of a correct script](bugs/tracer-cuts-accepted-output.md)
+- [The try after a failure was not watched, so a refused write went unseen](bugs/retry-after-failure-is-unwatched.md)
 - [Three stalls that new seeds showed, and one false alarm](bugs/stalls-after-restarts.md)
 - [timely-retry-of-repeat-lost, and K21](bugs/timely-retry-of-repeat-lost.md)
 - [token-handed-to-absent-host](bugs/token-handed-to-absent-host.md)
@@ -872,6 +910,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [withdrawn-skipped-task-refuses-gather](bugs/withdrawn-skipped-task-refuses-gather.md)
 - [withdrawn-twin-served](bugs/withdrawn-twin-served.md)
 - [Without inodes, a keeper deletes its newest release before older ones](bugs/inode-costs-newest-release.md)
+- [Without namespaces, a program that falls back when it lacks a semaphore gives no result](bugs/served-semaphore-ends-fallback.md)
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)
 - [writer-killed-output-accepted](bugs/writer-killed-output-accepted.md)

@@ -1,6 +1,16 @@
 # Open faults that have no test
 
-There are none. [The known issues](../../docs/known-issues.md) list the open bugs, and [the leads](../../tests/bugs/LEADS.md) what is only suspected.
+Developers that are models read these in the code, as what their fixes leave over. [The known issues](../../docs/known-issues.md) list them.
+
+- [A pin in the post stops no sweep if its node, after losing its disk, starts 128 times without hearing from anyone.](restart-after-wipe-drops-posted-pin.md)
+- [After a restore in place that keeps no times and skips equal files, a hollow copy counts until the scrub reads it.](power-cut-reads-whole-store.md)
+- [The feed announces an unconfirmed result once a flagged task that it was built on cannot finish.](unverified-result-is-announced.md)
+- [One node's two cut runs can outvote its whole one, if its or the minter's fleet file is outdated and names no other host.](old-fleet-file-lets-one-node-outvote.md)
+- [In a fleet of over 128 nodes, two datasets of one name are not flagged while the keepers of one meet no node that ferries.](large-fleet-misses-stranded-clash.md)
+- [`why` can call a dataset released although no release covers its copy.](release-misses-data-on-far-rovers.md)
+- [A flagged task waits for another host whose disk has no room for its inputs.](only-able-node-never-runs-again.md)
+
+[Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.
 
 Three measurements stood here, which are missed targets rather than bugs: [the slowest seeds](the-slowest-seeds.md), and the runs of
 [`orbiter-only` at 200 times the speed](../runs/targets-of-0.5.0.md#on-real-processes) and of [`nights-off`](../runs/targets-of-0.5.0.md#the-main-job).

@@ -12,7 +12,7 @@ Programs that worked then must keep their bytes.
 | `output`, with a check for collisions | Argued only. The scratch file and the output have one path, so no watcher can tell them apart. |
 | A bare name that no program would choose | Chosen. |
 
-No path without dots survives both a `cd` and being joined to `$PWD`. The rare name shows where output was left after a `cd`. That run fails, unless a try under the climbing path leaves the same. The name also shows
+No path without dots survives both a `cd` and being joined to `$PWD`. The rare name shows where output was left after a `cd`. That run fails. The name also shows
 in an output that holds its own path. Such a program runs again with `output`, and so keeps its bytes.
 
 These remain:

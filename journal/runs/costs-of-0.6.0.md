@@ -34,7 +34,6 @@ Three nodes ran ten tasks of each bash script, with no faults and without `check
 | A pipeline that prints | 1 | 2 | 2 | 2 |
 | A pipeline into `{output}` | 1 | 2 | 2 | 2 |
 | A script that writes while a background step runs | 1 | 2 | 2 | 4 |
-| A script that leaves a draft with the output's name | 1 | 4 | 2 | 4 |
 
 ## The main job
 
@@ -45,5 +44,13 @@ One simulated sol of the reference survey, with 63 nodes and 200,010 tasks. Ever
 | 71 | 196,329 | 196,330 |
 | 72 | 194,399 | 194,399 |
 | 73 | 191,549 | 191,549 |
+
+The surveys of `corvid gen --sols 1 --seed N` are others. At 204cf3b9, where [an acceptance takes a further round trip](../bugs/accepted-then-disputed.md), each had a clean audit:
+
+| Seed | On time in 0.5.0 | On time at 204cf3b9 |
+| --- | --: | --: |
+| 71 | 183,789 | 183,762 |
+| 72 | 195,979 | 195,978 |
+| 73 | 177,529 | 177,361 |
 
 Not measured: the other regimes, 63 real processes, memory at 1,000 nodes, and the ledger's size over a long mission.
