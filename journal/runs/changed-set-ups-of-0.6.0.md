@@ -20,7 +20,8 @@ These set-ups changed for other reasons, with the same verdicts. A second model 
 
 ## Later changes to checks
 
-A second model, which wrote none of them, judged these from the diffs up to 036140e0. It ran nothing.
+A second model, which wrote none of them, judged these from the diffs up to 036140e0. Another judged the rows from `check_inputs` on:
+the tests from 39fa7535 to bce879b9, and the promises since d41eeb1d. Neither ran anything.
 
 | Check | Change | Verdict |
 | --- | --- | --- |
@@ -39,5 +40,16 @@ A second model, which wrote none of them, judged these from the diffs up to 0361
 | `known-mismatch-not-flagged`, `withdraw-advice-hits-other-plan`, the divided fleet of 0.4.0, the pin in a letter, the order for a losing id, the frame that rots after an upgrade | More cases or assertions | As strict, or stricter |
 | The lander that meets only rovers, scratch files, semaphores, the very wide task | Fixed cases must now pass | As strict |
 | The used fleet of 0.5.0, and `so_do_nodes_on_a_far_link` | A file's date, and a stated round trip | As strict |
+| The recount's `check_inputs` | A gather of only void inputs must not count as ready | As strict. The old one was wrong |
+| `sweeps_end`, the stand-in's page, the comparison of programs, three tests of `findings.rs` | Restored | Stricter |
+| `a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task` | Only its first try is interrupted. The old case is expected to fail | **Eased**, as the cost of a fix. List the failed run as a known issue |
+| `a_scratch_file_may_have_the_outputs_name_but_hides_no_loss` | Removed with its fix, and the bug is listed | **Eased.** Restore the cases that move or remove the draft, which should still pass |
+| `a_store_starts_though_the_first_sector_of_its_database_and_another_are_bad` | It passed, and is now expected to fail | **Eased**, though listed. Its fix could lose records, and was undone |
+| `yielding.rs`, now `full_archive.rs` | The fix was undone, and both passing cases stay | As strict, but for the expected failure at 520 MB, which is gone. Restore it |
+| The team beside full landers | A late plan is added, and expected to fail | Stricter. It stops in round 43, so late work is still unchecked |
+| The list of an earlier release, the torn bundle, the pin in a letter, the witnesses in a row | A new marker is removed, or there are more cases | As strict, or stricter |
+| Promise 3, runs that differ | A `disputed` task can be accepted on one run | **Weaker**, and no fix. It is listed as an open bug. Restore the promise |
+| The promise on a seal's wait | It can also wait after an upgrade | **Weaker**, as the cost of a fix for a short seal |
+| The promises on acceptance, sole hosts, posted pins, stranded clashes and rivals' orders | Narrower exceptions, and new rules | As strict, or stricter |
 
 Of those that were eased, `sweeps_end`, the stand-in's page, the comparison of programs and three tests of `findings.rs` have been restored as advised.
