@@ -187,6 +187,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --hash` did not fetch](bugs/get-by-hash-never-fetches.md)
 - [`get --latest --prefix` missed an outdated folder result](bugs/latest-prefix-misses-old-folder.md)
 - [`get --latest` missed a folder result of a middle version](bugs/latest-misses-folder-between-outputs.md)
+- [`get --latest` refuses a task that names an old version, if it is written like a redo](bugs/namesake-is-refused-as-outdated.md)
 - [`get --latest` told a planner to delete their own file](bugs/latest-blames-planners-file.md)
 - [`get --plan --priority` was refused for a large plan](bugs/get-plan-priority-refused-when-large.md)
 - [`get --plan` called a plan that was on its way bad input](bugs/get-of-a-plan-on-its-way.md)
@@ -286,6 +287,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A gather's known mismatch was not flagged](bugs/gather-hides-known-mismatch.md)
 - [A group that has a plan without its tokens runs cancelled tasks](bugs/presumed-tokens-run-cancelled-tasks.md)
 - [A held opening failed a sound program](bugs/held-opening-fails-sound-program.md)
+- [A home announces a result whose bytes it lacks](bugs/home-announces-result-it-lacks.md)
 - [A home that forgot its takeover never announced its stowed results](bugs/rolled-back-heir-announces-nothing-stowed.md)
 - [A home without slots gives its tokens to a node that is cut off](bugs/idle-home-gives-tokens-to-absent.md)
 - [A keeper that restarted deleted first what had just been held](bugs/restart-forgets-end-of-hold.md)
@@ -346,6 +348,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A plan's `args` were dropped in silence if its kind took none](bugs/args-dropped-for-kind-without-them.md)
 - [A planet's coordinates spoilt the hazard map](bugs/map-coordinates-spoil-hazard-map.md)
 - [A power cut during `get` left empty files at their names](bugs/power-cut-empties-fetched-files.md)
+- [A power cut soon after a restore in place that keeps no times can lose what was restored, though a put has confirmed it since](bugs/power-cut-after-restore-without-times.md)
 - [A power cut soon after a restore lost what the node had confirmed](bugs/power-cut-after-restore-loses-all.md)
 - [A power cut undid a restore over the old files](bugs/power-cut-after-restore-in-place.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
@@ -414,7 +417,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision on a rover replaced accepted results by tasks that could never run](bugs/revision-elsewhere-strands-accepted.md)
 - [A revision postponed another plan's gather](bugs/revision-postpones-other-plans-gather.md)
 - [A revision replaced an accepted result by a task that could not run](bugs/remade-input-strands-accepted-reader.md)
+- [A revision replaces an unchanged task that names a version, if another task reads that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
+- [A revision that makes a deleted input again also replaces that plan's accepted results of it, even by tasks that cannot run](bugs/own-remade-input-strands-accepted.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
 - [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
 - [A rover that had been off revived a dead node](bugs/waking-rover-revives-dead-node.md)
@@ -501,6 +506,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [accepted-on-deleted-run-has-one-copy](bugs/accepted-on-deleted-run-has-one-copy.md)
 - [After a mismatch, two equal runs on one node could be accepted](bugs/one-node-outvotes-its-own-run.md)
 - [After a restart, a node of a large fleet heard no more of packs that it had filed](bugs/restart-forgets-makers-of-filed-packs.md)
+- [After a revision adds a tag to a task's input, `get --latest` serves that task's outdated redo](bugs/retagged-original-changes-its-redo.md)
 - [After an upgrade, a seal listed a frame that nobody had](bugs/upgrade-seals-rotten-frame.md)
 - [Alarms of the history check (K27)](bugs/k27-alarms-of-the-history-check.md)
 - [ambiguous-unmade-repeat](bugs/ambiguous-unmade-repeat.md)
@@ -614,6 +620,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [half-copy-at-first-start-runs](bugs/half-copy-at-first-start-runs.md)
 - [held-release-fills-landers-reserve](bugs/held-release-fills-landers-reserve.md)
 - [Idle connections with no credential stopped a node](bugs/k23-idle-connections.md)
+- [If one file became two plans, a cancel for the losing one also stops a later revision of that task](bugs/earlier-cancel-stops-rivals-revision.md)
 - [In a fleet of over 128 nodes, a release missed distant data](bugs/large-fleet-release-misses-far-data.md)
 - [In a large fleet, a request stopped at the rover between two basins](bugs/large-fleet-pin-stops-at-rover.md)
 - [In a large fleet, a wiped keeper never heard what it had kept](bugs/large-fleet-wipe-never-repaired.md)
@@ -910,6 +917,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [withdrawn-skipped-task-refuses-gather](bugs/withdrawn-skipped-task-refuses-gather.md)
 - [withdrawn-twin-served](bugs/withdrawn-twin-served.md)
 - [Without inodes, a keeper deletes its newest release before older ones](bugs/inode-costs-newest-release.md)
+- [Without namespaces, a failed program that handles a timer's signal resumes from its checkpoint, and its short output can be accepted](bugs/interruptible-run-resumes-after-failure.md)
 - [Without namespaces, a program that falls back when it lacks a semaphore gives no result](bugs/served-semaphore-ends-fallback.md)
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)

@@ -35,6 +35,12 @@ Three nodes ran ten tasks of each bash script, with no faults and without `check
 | A pipeline into `{output}` | 1 | 2 | 2 | 2 |
 | A script that writes while a background step runs | 1 | 2 | 2 | 4 |
 
+## Waits
+
+- A seal can wait for every node after an upgrade, a restore or rot.
+- After a node that writes letters loses its disk, sweeps wait for one `silence`.
+- A result is final one round trip later, or at the next contact.
+
 ## The main job
 
 One simulated sol of the reference survey, with 63 nodes and 200,010 tasks. Every audit was clean. Its tasks are synthetic, so these figures leave out second runs.
