@@ -7,6 +7,6 @@
 **Cause.** Since f8b0c9a9, a node accepts any decision that it hears of. Before that the same run won, but the home said `accepted` at once.
 
 **Why it stays.** A node that hears of a decision cannot tell whether a third node has heard of it too, and has told its clients. To refuse the run could take that acceptance back.
-No change was tried in code. The task stays flagged, and the manual now says that what counts is what was known when the votes were counted.
+No change was tried in code. The task stays flagged.
 
 **Test.** The script tests/bugs/known-mismatch-accepted-on-one-run.
