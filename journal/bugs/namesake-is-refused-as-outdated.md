@@ -1,5 +1,11 @@
-# `get --latest` refuses a task that names an old version, if it is written like a redo
+# `get --latest` refused a task that names an old version, if it was written like a redo
 
-**Open.** A model found it, and [its script](../../tests/bugs/namesake-is-refused-as-outdated/README) shows it on real nodes. No fix has been tried.
+A model found it, and [its script](../../tests/bugs/namesake-is-refused-as-outdated/README) showed it on real nodes.
 
-**Cause,** by reading. `Versions::check` takes it for a redo, since [the fix of outdated redos](outdated-redo-passes-for-latest.md). A plan does not record which tags its planner wrote.
+**Cause.** `Versions::check` took it for a redo, since [the fix of outdated redos](outdated-redo-passes-for-latest.md).
+
+**Fix.** [A redo records its tags](namesake-loses-named-version.md), and nothing is guessed.
+
+**Test.** `a_task_that_is_written_just_like_a_redo_keeps_its_version` also checks that the task is current.
+
+**Cost.** None beyond that key.

@@ -1,5 +1,11 @@
-# After a revision adds a tag to a task's input, `get --latest` serves that task's outdated redo
+# After a revision added a tag to a task's input, `get --latest` served that task's outdated redo
 
-**Open.** A model found it, and [its script](../../tests/bugs/retagged-original-changes-its-redo/README) shows it on real nodes. No fix has been tried.
+A model found it, and [its script](../../tests/bugs/retagged-original-changes-its-redo/README) showed it on real nodes.
 
-**Cause,** by reading. `origins` in plan/revisions/reading.rs goes by the original's live version, and not by the one that was redone. It came with the fixes of named versions.
+**Cause.** `origins` asked the original's live version which tags a planner wrote, and not the one that was redone. It came with the fixes of named versions.
+
+**Fix.** [The redo records its own tags](namesake-loses-named-version.md), so the original is not asked.
+
+**Test.** `a_redo_reads_as_it_did_though_its_original_gains_or_loses_a_tag`.
+
+**Cost.** None beyond that key.

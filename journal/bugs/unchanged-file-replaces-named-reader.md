@@ -1,5 +1,11 @@
-# A revision replaces an unchanged task that names a version, if another task reads that input by its plain name
+# A revision replaced an unchanged task that names a version, if another task read that input by its plain name
 
-**Open.** A model found it, and [its script](../../tests/bugs/unchanged-file-replaces-named-reader/README) shows it on real nodes. No fix has been tried.
+A model found it, and [its script](../../tests/bugs/unchanged-file-replaces-named-reader/README) showed it on real nodes.
 
-**Cause,** by reading. `is_kept` in plan/revisions/drafting.rs compares the inputs as written, which it cannot always tell. That came with [a fix](revision-ignores-added-or-removed-tag.md), which stays because its bug was a wrong answer.
+**Cause.** `is_kept` compares the inputs as written, which the plan did not always record. That came with [a fix](revision-ignores-added-or-removed-tag.md).
+
+**Fix.** [The revision records them](corrected-file-loses-named-version.md).
+
+**Test.** `an_unchanged_task_that_names_a_version_is_kept_beside_a_reader_of_the_plain_name`.
+
+**Cost.** None beyond that key.

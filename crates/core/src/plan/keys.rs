@@ -35,6 +35,11 @@ pub enum PlanKey {
     Home(NodeId),
     Edition(Edition),
     Revision(Revision),
+    /// The inputs of a revision whose tag its planner wrote, though it has added that tag to others.
+    /// Each is a task and a position, and they are sorted.
+    Named(Vec<[u32; 2]>),
+    /// The same for the inputs of a redo whose tag no planner wrote.
+    Tagged(Vec<[u32; 2]>),
 }
 
 /// A key of one `[[tasks]]` block.

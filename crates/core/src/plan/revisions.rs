@@ -306,22 +306,17 @@ impl<'p> Versions<'p> {
         };
         let tasks = tasks.take_while(|_| !self.replaced.is_empty());
         let mut open = Vec::from_iter(tasks.filter(|&task| is_new(task)));
-        let plans =
-            BTreeMap::from_iter(self.plans.iter().map(|&(id, plan)| (id, (plan, plan.tags()))));
+        let plans = BTreeMap::from_iter(self.plans.iter().copied());
         while let Some(task) = open.pop() {
-            let Some((plan, tags)) = plans.get(&task.plan) else { continue };
+            let Some(plan) = plans.get(&task.plan) else { continue };
             let written = LazyCell::new(|| self.inputs_as_written(task, plan));
             for (position, input) in plan.inputs(task.index).into_iter().enumerate() {
                 for &id in makers.get(&task.plan).into_iter().flatten() {
-                    let Some((maker, _)) = plans.get(&id) else { continue };
+                    let Some(maker) = plans.get(&id) else { continue };
                     let Some(index) = maker.producer(&input) else { continue };
                     let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
                     // A planner may name one version on purpose.
-                    let is_named = || {
-                        (!tags.contains(tag) || plan.is_follower(task.index))
-                            && written[position] == input
-                    };
-                    if !tag.is_empty() && input.ends_with(tag) && is_named() {
+                    if !tag.is_empty() && input.ends_with(tag) && written[position] == input {
                         continue;
                     }
                     let is_new = is_new(source);

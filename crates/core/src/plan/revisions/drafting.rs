@@ -293,6 +293,21 @@ impl<'p> Drafting<'p> {
         Ok((draft, input_tags))
     }
 
+    /// The inputs that have one of these tags in the file itself.
+    fn named_among(&self, tags: &BTreeSet<String>) -> Option<PlanKey> {
+        let mut named = Vec::new();
+        for (index, &task) in (0..).zip(&self.own).take_while(|_| !tags.is_empty()) {
+            for (position, input) in (0..).zip(self.file.inputs(task)) {
+                if tags.iter().any(|tag| input.ends_with(tag))
+                    && self.versions.all(&input).is_empty()
+                {
+                    named.push([index, position]);
+                }
+            }
+        }
+        (!named.is_empty()).then_some(PlanKey::Named(named))
+    }
+
     fn finish(
         mut self,
         (first, number): (PlanId, u32),
@@ -355,8 +370,10 @@ impl<'p> Drafting<'p> {
         keys.retain(|key| matches!(key, PlanKey::Home(_)));
         keys.extend(self.start().map(PlanKey::Start));
         let name = Series::Revisions.name(&self.relatives[&first].plan.def.name, number);
-        let tag = tag(&(first, &name, &witnesses, &keys, &replaces, self.draft("@")?.0.digest()));
-        let (draft, input_tags) = self.draft(&tag)?;
+        let (digest, input_tags) = self.draft("@").map(|(draft, tags)| (draft.digest(), tags))?;
+        keys.extend(self.named_among(&input_tags));
+        let tag = tag(&(first, &name, &witnesses, &keys, &replaces, digest));
+        let (draft, _) = self.draft(&tag)?;
         keys.insert(PlanKey::Revision(Revision { of: first, tag, input_tags, own, replaces }));
         revised.plan = Some(draft.with_keys(keys).into_compact(name, witnesses, self.fleet)?);
         Ok(revised)

@@ -9,7 +9,7 @@ use super::{Version, Versions};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::plan::deriving::{MOST_NAMES, too_many_names};
-use crate::plan::{Draft, Plan, PlanError, PlanKeys};
+use crate::plan::{Draft, Plan, PlanError, PlanKey, PlanKeys};
 
 impl<'p> Versions<'p> {
     /// The checked plan `name`, which repeats these tasks and all in their plan that are built on
@@ -20,7 +20,7 @@ impl<'p> Versions<'p> {
         (id, tasks): (PlanId, impl Iterator<Item = u32>),
         name: &str,
         earlier: &[&Plan],
-        (witnesses, keys): (Vec<NodeId>, PlanKeys),
+        (witnesses, mut keys): (Vec<NodeId>, PlanKeys),
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
         let unknown = || PlanError::of_plan("this node does not have the plan".into());
@@ -28,22 +28,28 @@ impl<'p> Versions<'p> {
         let first = old.def.revision().map_or(id, |revision| revision.of);
         let is_its = |it: &Version| it.task.plan == id || it.written_for() == Some(first);
         let (tasks, names) = self.with_dependents(tasks.map(|it| old.plain_name(it)), is_its)?;
-        let mut draft = Draft::default();
-        for (task, plan) in tasks {
+        let (mut draft, mut tagged) = (Draft::default(), Vec::new());
+        for (index, (task, plan)) in (0..).zip(tasks) {
             let mut inputs = Vec::new();
             for (input, plain) in
                 plan.inputs(task.index).into_iter().zip(&self.inputs_as_written(task, plan))
             {
                 let remade = |it: &&Plan| it.name_of_redone(plain).or(it.name_of_redone(&input));
-                inputs.push(Some(match earlier.iter().find_map(remade) {
-                    _ if names.contains(plain) => format!("{name}/{plain}"),
-                    Some(remade) => self.current(&remade)?,
-                    None => self.current(plain)?,
-                }));
+                if names.contains(plain) {
+                    inputs.push(Some(format!("{name}/{plain}")));
+                    continue;
+                }
+                let read = earlier.iter().find_map(remade).unwrap_or_else(|| plain.clone());
+                let version = self.current(&read)?;
+                if version != read {
+                    tagged.push([index, inputs.len() as u32]);
+                }
+                inputs.push(Some(version));
             }
             let output = format!("{name}/{}", plan.plain_name(task.index));
             draft.push(&plan.spell_out(task.index, &output, &inputs, fleet));
         }
+        keys.extend((!tagged.is_empty()).then_some(PlanKey::Tagged(tagged)));
         draft.with_keys(keys).into_compact(name.into(), witnesses, fleet)
     }
 

@@ -17,6 +17,12 @@ fn inputs(bench: &Bench, name: &str) -> Vec<String> {
     node.plan(task.plan).unwrap().inputs(task.index)
 }
 
+fn is_current(bench: &Bench, name: &str) -> bool {
+    let node = bench.hosts[0].node.inspect(0);
+    let task = node.producer(name).unwrap();
+    node.ancestry([task.plan].into_iter()).check([task].into_iter()).is_ok()
+}
+
 fn redo(bench: &mut Bench, plan: PlanId, name: &str) {
     let kin = bench.hosts[0].node.inspect(0).kin_to_redo(plan, &[]).unwrap();
     bench.submit(0, kin.redo((plan, 0..1), name, &[], Vec::new()).unwrap().def());
@@ -57,7 +63,6 @@ fn a_redo_follows_an_input_whose_tag_no_planner_wrote() {
 }
 
 #[test]
-#[should_panic(expected = "the named version is swapped")]
 fn a_corrected_file_keeps_a_named_version_whose_tag_another_input_is_given() {
     let mut bench = Bench::new();
     let p = bench.submit(0, &survey("1", "old"));
@@ -78,6 +83,7 @@ fn revise_under_a_namesake(argument: &str) {
     bench.submit(0, &small("b", &[("b/route", argument, &[&second])]));
     revise(&mut bench, 0, p, file("3")).unwrap();
     assert_eq!(inputs(&bench, "b/route"), [second], "the named version is swapped");
+    assert!(is_current(&bench, "b/route"));
 }
 
 #[test]
@@ -86,7 +92,6 @@ fn a_task_that_is_only_named_like_a_redo_keeps_its_version() {
 }
 
 #[test]
-#[should_panic(expected = "the named version is swapped")]
 fn a_task_that_is_written_just_like_a_redo_keeps_its_version() {
     revise_under_a_namesake("");
 }
@@ -102,12 +107,38 @@ fn a_redo_that_crosses_a_second_revision_of_its_input_is_outdated() {
     let crossing = bench.hosts[0].node.inspect(0).kin(p, Some(&file)).unwrap().revise(&file);
     let q = bench.submit(0, &small("q", &[("route", "", &["map"])]));
     redo(&mut bench, q, "b");
-    let is_current = |bench: &Bench| {
-        let node = bench.hosts[0].node.inspect(0);
-        let task = node.producer("b/route").unwrap();
-        node.ancestry([task.plan].into_iter()).check([task].into_iter()).is_ok()
-    };
-    assert!(is_current(&bench));
+    assert!(is_current(&bench, "b/route"));
     bench.submit(0, crossing.unwrap().plan.unwrap().def());
-    assert!(!is_current(&bench), "it passes for the latest");
+    assert!(!is_current(&bench, "b/route"), "it passes for the latest");
+}
+
+#[test]
+fn an_unchanged_task_that_names_a_version_is_kept_beside_a_reader_of_the_plain_name() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &survey("1", "old"));
+    revise(&mut bench, 0, p, survey("2", "old")).unwrap();
+    let second = current(&bench, "map");
+    let file = |word| {
+        small("q", &[("title", "", &[]), ("route", word, &["map"]), ("figure", word, &[&second])])
+    };
+    let q = bench.submit(0, &file("grey"));
+    assert_eq!(revise(&mut bench, 0, q, file("colour")), Ok([1, 2, 0]));
+    assert_eq!(revise(&mut bench, 0, q, file("colour")), Ok([3, 0, 0]));
+}
+
+#[test]
+fn a_redo_reads_as_it_did_though_its_original_gains_or_loses_a_tag() {
+    for was_named in [false, true] {
+        let mut bench = Bench::new();
+        let p = bench.submit(0, &survey("1", "old"));
+        revise(&mut bench, 0, p, survey("2", "old")).unwrap();
+        let second = current(&bench, "map");
+        let file = |names| small("q", &[("route", "", &[if names { &second } else { "map" }])]);
+        let q = bench.submit(0, &file(was_named));
+        redo(&mut bench, q, "b");
+        revise(&mut bench, 0, q, file(!was_named)).unwrap();
+        revise(&mut bench, 0, p, survey("3", "old")).unwrap();
+        let wanted = if was_named { second } else { current(&bench, "map") };
+        assert_eq!(inputs(&bench, "b/route"), [wanted]);
+    }
 }

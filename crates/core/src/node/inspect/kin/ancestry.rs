@@ -28,11 +28,6 @@ impl Inspector<'_> {
             let upstream = Vec::from_iter(plans.makers_under(plan.inputs_outline().prefixes()));
             open.extend(plans.next_of_kin(id).iter().chain(&upstream));
             makers.insert(id, upstream);
-            // Only the plan of which this may be a redo shows which tags a planner wrote.
-            let first = (plan.task_count() > 0).then(|| plan.name(0));
-            if let Some(old) = first.as_ref().and_then(|it| plan.name_before_redo(it)) {
-                open.extend(plans.producers(old).map(|task| task.plan));
-            }
         }
         let revises_one = |name: &&String| {
             let number = name.rsplit_once("@r").and_then(|(_, digits)| digits.parse().ok());
