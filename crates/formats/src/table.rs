@@ -91,7 +91,7 @@ impl<'s> Table<'s> {
             let line = next_line;
             let refuse = |cause: String| self.source.error(line, cause);
             if first_line.starts_with(['\n', '#']) {
-                is_skipped(first_line.split(char::from(self.delimiter))).map_err(refuse)?;
+                self.is_skipped(first_line.split(char::from(self.delimiter))).map_err(refuse)?;
                 (rest, next_line) = (&rest[first_line.len()..], line + 1);
                 continue;
             }
@@ -99,7 +99,7 @@ impl<'s> Table<'s> {
             let (record, after) = rest.split_at(length.map_err(|cause| refuse(cause.into()))?);
             (rest, next_line) = (after, line + record.lines().count());
             reader.read_record(&mut cells).map_err(|error| refuse(error.to_string()))?;
-            if is_skipped(cells.iter()).map_err(refuse)? {
+            if self.is_skipped(cells.iter()).map_err(refuse)? {
                 continue;
             }
             let unnamed = |k: usize| self.columns.get(k).is_none_or(String::is_empty);
@@ -112,6 +112,27 @@ impl<'s> Table<'s> {
             read(Row { table: self, cells: &cells, line }).map_err(refuse)?;
         }
         Ok(())
+    }
+
+    /// Whether a row is blank or a comment. One that starts with a spreadsheet's `#N/A` or with a note
+    /// must not vanish, and one that was meant to be commented out must not be read, so they are refused.
+    fn is_skipped<'c>(&self, mut cells: impl Iterator<Item = &'c str>) -> Result<bool, String> {
+        let first = cells.next().unwrap_or_default();
+        let others = || cells.filter(|cell| !cell.trim().is_empty()).count();
+        match first.trim() {
+            "" => Ok(others() == 0),
+            cell if !cell.starts_with('#') => Ok(false),
+            cell => match others() {
+                0 => Ok(true),
+                filled if self.columns[0] == "notes" && filled >= self.least_cells => Err(format!(
+                    "{cell:?} could be a row's note or a comment; remove the \"#\" or the row"
+                )),
+                _ if first.starts_with("# ") => Ok(true),
+                _ => Err(format!(
+                    "{cell:?} is not a number or a name; a comment's line starts with \"# \""
+                )),
+            },
+        }
     }
 
     fn is_row(&self, line: &str) -> bool {
@@ -176,21 +197,6 @@ impl<'t> Row<'t> {
 
     pub fn number_or(&self, column: &str, default: f64) -> Result<f64, String> {
         self.get(column).map_or(Ok(default), |_| self.number(column))
-    }
-}
-
-/// Whether a row is blank or a comment. One that starts with a spreadsheet's `#N/A` must not vanish,
-/// and one that was meant to be commented out must not be read, so both are refused.
-fn is_skipped<'c>(mut cells: impl Iterator<Item = &'c str>) -> Result<bool, String> {
-    let first = cells.next().unwrap_or_default();
-    let mut is_alone = || cells.all(|cell| cell.trim().is_empty());
-    match first.trim() {
-        "" => Ok(is_alone()),
-        cell if !cell.starts_with('#') => Ok(false),
-        _ if first.starts_with("# ") || is_alone() => Ok(true),
-        cell => {
-            Err(format!("{cell:?} is not a number or a name; a comment's line starts with \"# \""))
-        }
     }
 }
 

@@ -146,3 +146,20 @@ fn a_placeholder_that_would_stay_in_the_environment_is_refused_in_a_new_file_onl
         assert!(parse_fleet(&source).is_ok(), "{word}");
     }
 }
+
+#[test]
+fn a_note_in_the_first_column_drops_no_row() {
+    let noted = |row| sheet(&["notes,name,kind,runtime,output_size,deadline", "map,a@", row]);
+    assert_eq!(noted("number of rocks,b@").unwrap(), ["a", "b"]);
+    assert_eq!(noted("# rocks, by size").unwrap(), ["a"]);
+    assert_eq!(noted("\"# of rocks, by size\",b@"), Err(3));
+    assert_eq!(noted("# of rocks,b@"), Err(3));
+}
+
+#[test]
+fn a_bar_is_part_of_a_name() {
+    // A task that reads its own result is refused.
+    let reading = |row| sheet(&["inputs,name,kind,runtime,output_size,deadline", row]);
+    assert!(reading("vis nir,vis@").is_err());
+    assert_eq!(reading("vis|nir,vis@").unwrap(), ["vis"]);
+}

@@ -53,7 +53,7 @@ pub(super) fn parse(
 }
 
 fn task(row: &Row) -> Result<TaskBlock, String> {
-    let between_names = |c: char| c.is_whitespace() || matches!(c, ',' | ';' | '|');
+    let between_names = |c: char| c.is_whitespace() || matches!(c, ',' | ';');
     Ok(TaskBlock {
         name: row.text("name")?.into(),
         each: Variables::default(),
