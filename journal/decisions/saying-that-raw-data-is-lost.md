@@ -21,6 +21,9 @@ Nothing is deleted, skipped or voted on for it. Readers count as stuck, as do th
 **After a retirement**, a name is sought if some node knows that it existed: it had begun to fetch the pack, or it is the reader's home and once had the
 frame, finds it in a seal's list or was told where it lay. [No other can be told from a frame that has yet to be put](work-that-cannot-finish.md).
 
+**Open.** So `wait` never ends for a frame of which no survivor heard. The survivors have had the same events whether the retired node took it or another node has yet to.
+`known_issue_so_is_the_reader_of_one_that_no_survivor_heard_of` is expected to fail.
+
 **Also found.** The console asked for stuck tasks only if the plan itself had a failure, so it showed a task behind another plan's as waiting.
 
 **Tests.** crates/core/tests/nodes/names/lost.rs, one on real nodes in crates/corvid/tests/planner/losses.rs, and one in the browser.

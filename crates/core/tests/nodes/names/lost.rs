@@ -95,21 +95,34 @@ fn nothing_is_lost_while_an_absent_node_may_have_it() {
     }
 }
 
-#[test]
-fn the_reader_of_a_frame_that_went_with_a_retired_rover_is_stuck() {
+fn assert_stuck_after_retirement(was_heard_of: bool) {
     let mut bench = Bench::new();
     bench.put(ROVER, "raw/1", "one");
     bench.command(ROVER, Command::Flush).unwrap();
-    bench.messages_of_a_meeting(ROVER, 0);
-    bench.cut(ROVER, 0);
+    if was_heard_of {
+        bench.messages_of_a_meeting(ROVER, 0);
+        bench.cut(ROVER, 0);
+    }
     let plan = bench.submit(0, &plan(WITNESSES, vec![block("t", 1, &["raw/1"], false)]));
     bench.command(0, Command::Retire(NodeId(ROVER as u16))).unwrap();
     bench.link_among(0..ROVER);
     bench.run_until(|_| false);
     let view = bench.hosts[0].node.inspect(bench.now);
-    assert_eq!(view.lost_packs(), [(NodeId(ROVER as u16), 1)].into());
+    let lost = was_heard_of.then_some((NodeId(ROVER as u16), 1));
+    assert_eq!(view.lost_packs(), lost.into_iter().collect());
     let stuck = view.with_suppliers(view.plan_state(plan).unwrap()).stuck_tasks();
     assert!(stuck == [0], "its reader still counts as on its way");
+}
+
+#[test]
+fn the_reader_of_a_frame_that_went_with_a_retired_rover_is_stuck() {
+    assert_stuck_after_retirement(true);
+}
+
+#[test]
+#[should_panic(expected = "its reader still counts as on its way")]
+fn known_issue_so_is_the_reader_of_one_that_no_survivor_heard_of() {
+    assert_stuck_after_retirement(false);
 }
 
 /// A busy node tells of a run at once, and of its pack only once that is closed.
