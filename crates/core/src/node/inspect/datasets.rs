@@ -101,6 +101,7 @@ impl<'a> Inspector<'a> {
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
         let firmness = match result {
             Some((cell, run)) if cell.accepts(run) => Firmness::Accepted,
+            _ if self.outlasts_unsaved_put(item, extent.pack) => Firmness::Local,
             _ if tokens.is_some_and(|tokens| self.node.cx.is_saved(tokens)) => Firmness::Saved,
             _ => Firmness::Local,
         };

@@ -7,6 +7,7 @@ use super::{Firmness, Inspector, Stage};
 use crate::ids::{NameKey, NodeId, PackId, RunId, TaskId};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
+use crate::pack::Item;
 use crate::plan::Plan;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +79,15 @@ impl Inspector<'_> {
             }
         }
         puts
+    }
+
+    /// Whether a release covers this copy, and its name has a put here that has left and is not saved.
+    pub(super) fn outlasts_unsaved_put(&self, item: &Item, pack: PackId) -> bool {
+        let cx = &self.node.cx;
+        let is_saved = |pack| cx.ledger.pack(pack).is_some_and(|cell| cx.is_saved(cell));
+        item.is_raw()
+            && self.node.storage.dooms_item(cx, item, pack)
+            && self.own_departures(&item.name).iter().any(|&(put, _)| !is_saved(put))
     }
 
     /// Whether raw data has left this node, and no node is known to keep it, though it was not released.
