@@ -187,7 +187,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --hash` did not fetch](bugs/get-by-hash-never-fetches.md)
 - [`get --latest --prefix` missed an outdated folder result](bugs/latest-prefix-misses-old-folder.md)
 - [`get --latest` missed a folder result of a middle version](bugs/latest-misses-folder-between-outputs.md)
-- [`get --latest` refuses a task that names an old version, if it is written like a redo](bugs/namesake-is-refused-as-outdated.md)
+- [`get --latest` refused a task that names an old version, if it was written like a redo](bugs/namesake-is-refused-as-outdated.md)
 - [`get --latest` told a planner to delete their own file](bugs/latest-blames-planners-file.md)
 - [`get --plan --priority` was refused for a large plan](bugs/get-plan-priority-refused-when-large.md)
 - [`get --plan` called a plan that was on its way bad input](bugs/get-of-a-plan-on-its-way.md)
@@ -243,6 +243,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
+- [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
 - [A cut archive was taken, and a whole one was not found in place](bugs/tar-trees-misjudged.md)
 - [A cut copy of the fleet file stopped a node at its next start](bugs/cut-copy-of-fleet-file-stops-node.md)
 - [A cut-off rover said that a sound plan could not finish](bugs/stale-terms-end-wait.md)
@@ -304,6 +305,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A late input sent a skipped gather back to wait for a finding that cannot come](bugs/late-frame-revives-gated-gather.md)
 - [A late retry was misjudged on a node that knew no later repeat](bugs/late-retry-of-repeat-misjudged.md)
 - [A later mount was not read-only for tasks](bugs/later-mount-not-read-only.md)
+- [A later revision swapped a version that a corrected file names, if another of its inputs was given the same tag](bugs/corrected-file-loses-named-version.md)
 - [A lease on a forgotten clock revived a dead node](bugs/dead-node-heard-just-now.md)
 - [A letter from a disk that is lost reads as saved](bugs/saved-by-a-letter-from-a-lost-disk.md)
 - [A letter that is copied out of order is refused before it is whole](bugs/holey-letter-refused-at-once.md)
@@ -331,6 +333,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A node whose data disk dropped out made a new store on the bare mount point](bugs/dropped-disk-loses-confirmed-puts.md)
+- [A note that began with "# " dropped its row](bugs/csv-quoted-note-drops-row.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)
 - [A pack that came by letter freed no inodes](bugs/letter-frees-no-inodes.md)
 - [A pack that needs two passes never arrives if its sender restarts between them](bugs/letters-restart-resends-from-zero.md)
@@ -359,6 +362,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A put that found no inode deleted pinned copies in vain](bugs/refused-put-without-inodes-deletes-pins.md)
 - [A put was refused beside stowed cache](bugs/put-refused-beside-stowed-cache.md)
 - [A put was thrown away in favour of a rotten copy](bugs/put-discarded-for-rotten-copy.md)
+- [A put whose copy rotted was called saved on a released one](bugs/rotten-put-saved-on-released-copy.md)
 - [A read error in an old plan's records aborted the process](bugs/read-error-of-filed-plan-aborts-node.md)
 - [A rebuilt lander gave its room away before its repair](bugs/rebuilt-lander-fills-before-repair.md)
 - [A redo brought back arguments that a revision had corrected](bugs/redo-undoes-revision.md)
@@ -417,7 +421,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision on a rover replaced accepted results by tasks that could never run](bugs/revision-elsewhere-strands-accepted.md)
 - [A revision postponed another plan's gather](bugs/revision-postpones-other-plans-gather.md)
 - [A revision replaced an accepted result by a task that could not run](bugs/remade-input-strands-accepted-reader.md)
-- [A revision replaces an unchanged task that names a version, if another task reads that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
+- [A revision replaced an unchanged task that names a version, if another task read that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
 - [A revision that makes a deleted input again also replaces that plan's accepted results of it, even by tasks that cannot run](bugs/own-remade-input-strands-accepted.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
@@ -494,7 +498,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
 - [A token that had made 16 hops did not leave for a second run](bugs/travelled-token-gets-no-second-run.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
-- [A version that a corrected file names is swapped by a later revision, if another of its inputs was given the same tag](bugs/corrected-file-loses-named-version.md)
 - [A vouch for a version that was taken back outranks `init --installed`](bugs/abandoned-vouch-outranks-init.md)
 - [A vouch for an earlier version made a node ignore `init --installed`](bugs/earlier-vouch-blocks-init-installed.md)
 - [A vouch that cannot be stored leaves the one before it](bugs/unstored-vouch-leaves-the-old-one.md)
@@ -506,7 +509,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [accepted-on-deleted-run-has-one-copy](bugs/accepted-on-deleted-run-has-one-copy.md)
 - [After a mismatch, two equal runs on one node could be accepted](bugs/one-node-outvotes-its-own-run.md)
 - [After a restart, a node of a large fleet heard no more of packs that it had filed](bugs/restart-forgets-makers-of-filed-packs.md)
-- [After a revision adds a tag to a task's input, `get --latest` serves that task's outdated redo](bugs/retagged-original-changes-its-redo.md)
+- [After a revision added a tag to a task's input, `get --latest` served that task's outdated redo](bugs/retagged-original-changes-its-redo.md)
 - [After an upgrade, a seal listed a frame that nobody had](bugs/upgrade-seals-rotten-frame.md)
 - [Alarms of the history check (K27)](bugs/k27-alarms-of-the-history-check.md)
 - [ambiguous-unmade-repeat](bugs/ambiguous-unmade-repeat.md)
@@ -921,6 +924,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Without namespaces, a program that falls back when it lacks a semaphore gives no result](bugs/served-semaphore-ends-fallback.md)
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)
+- [Without namespaces, a task can renice its node](bugs/task-renices-its-node.md)
 - [writer-killed-output-accepted](bugs/writer-killed-output-accepted.md)
 - [wrong-clock-loses-pin](bugs/wrong-clock-loses-pin.md)
 - [wrong-wall-drops-fetch](bugs/wrong-wall-drops-fetch.md)
