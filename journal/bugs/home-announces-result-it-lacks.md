@@ -1,8 +1,17 @@
-# A home announces a result whose bytes it lacks
+# A simulated home announced a result whose bytes it lacked
 
-**Open.** A model saw it in swarm seed 3002740208, at 368c2808. No fix has been tried. The seed passes at d41eeb1d and 204cf3b9, which may be only a shift.
+A model saw it in swarm seed 3002740208, at 368c2808. The fault was the simulator's.
 
-**Seen.** Rover-6 stores another node's run of `first/2/2/2/2` at 51,877 s. Its own run had other bytes. At 57,729 s a letter comes, and it announces the other node's bytes three times in one step.
-The audit finds them on no pack of that disk. The trace shows no deletion of that pack, so it is not settled whether the node or the audit is wrong.
+**Seen.** Letters tell rover-6 of a pack at 51,637 s. Another node entrusts it with that pack at 51,855 s, and it fetches and stores it.
+The stored manifest gives `first/2/2/2/2` the hash `8d6b0000…`, which is a brief's stub for `8d6b2ba4…`. At 57,729 s it announces the stub, and the audit finds no such bytes.
 
-`stalls::known_issue_a_home_announces_only_results_that_it_has` runs the seed.
+**Cause.** A real store completes a manifest from the bytes that arrive, or fails the fetch (read, in `store/src/incoming.rs`). The simulator looked the whole manifest up
+in a table that the sender of a brief fills, and kept the stubs if it was not there. Why these letters had left no entry was not traced.
+
+**Fix.** A simulated fetch also completes the manifest from the hashes on its sender's disk. The node and the audit are unchanged.
+
+**Test.** `stalls::a_home_announces_only_results_that_it_has` runs the seed, and failed before. No scripted test stages the case, so a shift of the seed would leave it uncovered.
+
+**Wrong guess.** That the manifest had come in pieces over a session. Those fill the table.
+
+**Cost.** One more hash and copy of the manifest for each simulated fetch.

@@ -244,6 +244,12 @@ impl Disk {
         self.has_rotted && self.packs.iter().any(|(&pack, bytes)| is_open(pack) && holds(bytes))
     }
 
+    /// The hashes of the pack's items, in their order.
+    pub fn hashes(&self, pack: PackId) -> Vec<Hash> {
+        let items = self.packs.get(&pack).into_iter().flat_map(|bytes| bytes.items());
+        items.map(|(_, blob)| blob.hash).collect()
+    }
+
     pub fn is_rotten(&self, pack: PackId) -> bool {
         self.packs.get(&pack).is_some_and(|bytes| !bytes.rotten.is_empty())
     }

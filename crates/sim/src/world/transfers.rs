@@ -79,6 +79,9 @@ impl World {
         let earliest = self.transmit(asking, REQUEST_BYTES) + delay;
 
         let manifest = self.hosts[id].consigned.get(&manifest.id).cloned().unwrap_or(manifest);
+        // One that came by letter may still have stubs, which a real store completes from the bytes.
+        let whole = manifest.completed(&self.hosts[direction.ends().0].disk.hashes(manifest.id));
+        let manifest = whole.filter(|whole| *whole != *manifest).map_or(manifest, Into::into);
         let slice = Slice { session, direction, pack: manifest.id, offset: 0, bytes: 0 };
         let queue = self.queue(slice);
         queue.requests.push(Request { size: manifest.size(), manifest, rank, earliest });

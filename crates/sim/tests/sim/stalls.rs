@@ -131,8 +131,7 @@ fn a_result_that_rots_on_a_node_cut_off_from_home_is_made_again() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "was readable, without its bytes")]
-fn known_issue_a_home_announces_only_results_that_it_has() {
+fn a_home_announces_only_results_that_it_has() {
     Case::new(3_002_740_208).run().unwrap();
 }
 
