@@ -145,6 +145,15 @@ impl Stops {
         Self { cancels, retries: Tallies::default() }
     }
 
+    /// Their replacement, if any, with the planners' cancels that are settled.
+    pub fn settlement(&self) -> Option<Self> {
+        let undone = self.cancels.0.iter().map(|&(start, it)| OrderId { start, number: it.undone });
+        let settled = undone.filter(|id| id.number > 0 && id.start.node != REPLACER.node);
+        let mut stops = Self::default().replacement(self.replaced_at()?);
+        stops.cancels.join(&Tallies::undone(settled));
+        Some(stops)
+    }
+
     pub fn replaced_at(&self) -> Option<u32> {
         self.cancels.0.iter().find(|it| it.0 == REPLACER).map(|it| it.1.given)
     }

@@ -1,6 +1,7 @@
 //! What becomes of a task's orders when another task takes its place.
 
 use super::{Orders, TaskCell};
+use crate::ledger::undoing::UNTOLD_ORDERS;
 
 impl TaskCell {
     pub fn of_orders(orders: Orders) -> Self {
@@ -24,6 +25,20 @@ impl TaskCell {
         let amended = priority.map(|it| it.0).max(deadline.map(|it| it.0)).unwrap_or(0);
         let stops = stops.replacement(amended.saturating_add(1));
         (!self.is_replaced()).then(|| Self::of_orders(Orders { stops, ..Orders::default() }))
+    }
+
+    /// The fact that replaces its namesake in a rival, which may have copies of its orders. There is none
+    /// until its own replacement has come, and tells which of those the revision had heard of.
+    pub fn replacement_of_namesake(&self) -> Option<Self> {
+        let Orders { stops, priority, deadline, .. } =
+            self.orders.as_deref().cloned().unwrap_or_default();
+        if let Some(stops) = stops.settlement() {
+            return Some(Self::of_orders(Orders { stops, ..Orders::default() }));
+        }
+        let has_orders =
+            stops.standing_cancels().next().is_some() || priority.is_some() || deadline.is_some();
+        let may_get_none = stops.standing_cancels().any(|it| it.number <= UNTOLD_ORDERS);
+        Self::default().replacement().filter(|_| !has_orders || may_get_none)
     }
 
     /// The orders that its successor should get, if it is replaced and has any.

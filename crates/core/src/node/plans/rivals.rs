@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeMap;
+
 use super::Plans;
 use crate::fleet::Fleet;
 use crate::ids::{PlanId, ranges_of};
@@ -134,12 +136,22 @@ impl PlansMut<'_> {
         }
     }
 
-    /// Takes tasks that a revision replaces. It had heard of none of the winner's orders.
+    /// Takes tasks that a revision replaces. Of the winner's orders, it had heard only of those that they have too.
     pub(super) fn replace_counterparts(&mut self, plan: PlanId, tasks: Range<u32>) {
-        for (winner, tasks) in self.plans.counterparts(plan, tasks) {
-            self.cx.ledger.apply(winner, tasks, |_, it| {
-                TaskCell::default().replacement().filter(|_| it.takes_orders())
-            });
+        if tasks.is_empty() || !self.plans.is_outvoted(plan) {
+            return;
+        }
+        let mut facts = RangeMap::new();
+        facts.insert(tasks.clone(), TaskCell::default().replacement());
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|it| !it.0.is_empty()) {
+            facts.insert(tasks, cell.replacement_of_namesake());
+        }
+        for (tasks, fact) in facts {
+            for (winner, tasks) in self.plans.counterparts(plan, tasks) {
+                self.cx
+                    .ledger
+                    .apply(winner, tasks, |_, it| fact.clone().filter(|_| it.takes_orders()));
+            }
         }
     }
 

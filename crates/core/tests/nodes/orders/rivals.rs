@@ -108,3 +108,35 @@ fn a_cancel_for_the_losing_id_reaches_a_revision_of_the_winner() {
     give(&mut bench, revision, 1..2, Order::Retry);
     assert!(runs(&mut bench, revision, 1));
 }
+
+/// Node 5 gives the order, which reaches the winner, and then revises the plan that it has not heard to have lost.
+fn revised_after(order: Order) -> (Bench, PlanId) {
+    let (mut bench, [winner, loser]) = apart();
+    give(&mut bench, loser, 1..2, order);
+    bench.link(4, 5);
+    bench.run_until(|_| false);
+    bench.cut(4, 5);
+    bench.link_among(0..4);
+    assert!(runs(&mut bench, winner, 0));
+    bench.link(0, 4);
+    bench.run_until(|_| false);
+    let mut file = bench.hosts[5].node.inspect(0).plan(loser).unwrap().def().clone();
+    file.blocks[0].args.push("other".into());
+    bench.hosts[5].node.revise(bench.now, loser, file).unwrap();
+    meet(&mut bench);
+    let revision = bench.hosts[0].node.inspect(0).plans_named("plan@r1")[0];
+    (bench, revision)
+}
+
+#[test]
+fn a_cancel_for_the_losing_id_does_not_stop_a_later_revision_of_it() {
+    let (mut bench, revision) = revised_after(Order::Cancel);
+    assert!(runs(&mut bench, revision, 1), "the cancel comes back from the winner");
+}
+
+#[test]
+fn nor_does_an_earlier_amendment_override_that_revision() {
+    let (bench, plan) = revised_after(Order::Priority(9));
+    let cell = bench.hosts[0].node.ledger().task(TaskId { plan, index: 1 }).unwrap();
+    assert_eq!(cell.orders.as_ref().and_then(|it| it.priority), None);
+}
