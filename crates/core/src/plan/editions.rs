@@ -158,8 +158,15 @@ impl Plan {
             Some(maker) if made.contains_key(&maker) => format!("{name}{tag}"),
             _ => name.clone(),
         };
-        let mut draft = Draft::default();
-        for (&task, inputs) in made {
+        let (mut draft, mut named, mut tagged) = (Draft::default(), Vec::new(), Vec::new());
+        for (index, (&task, inputs)) in (0..).zip(made) {
+            for (position, (old, _)) in (0..).zip((0..).zip(inputs).filter(|it| it.1.is_some())) {
+                match self.is_named(task, old) {
+                    Some(true) => named.push([index, position]),
+                    Some(false) => tagged.push([index, position]),
+                    None => {}
+                }
+            }
             let inputs = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(renamed)));
             let mut block = self.spell_out(task, &renamed(&self.name(task)), &inputs, fleet);
             block.keys.retain(|key| !matches!(key, BlockKey::Editions(_)));
@@ -178,6 +185,8 @@ impl Plan {
         let keys = self.def.home().map(PlanKey::Home).into_iter();
         let keys = keys
             .chain([PlanKey::Edition(Edition { of, as_of, tag, source_tags: self.tags() })])
+            .chain((!named.is_empty()).then_some(PlanKey::Named(named)))
+            .chain((!tagged.is_empty()).then_some(PlanKey::Tagged(tagged)))
             .collect();
         let name = Series::Editions.name(&self.def.name, number);
         draft.with_keys(keys).into_compact(name, self.def.witnesses.clone(), fleet)

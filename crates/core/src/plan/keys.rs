@@ -38,7 +38,7 @@ pub enum PlanKey {
     /// The inputs of a revision whose tag its planner wrote, though it has added that tag to others.
     /// Each is a task and a position, and they are sorted.
     Named(Vec<[u32; 2]>),
-    /// The same for the inputs of a redo whose tag no planner wrote.
+    /// The same for the inputs of a redo whose tag no planner wrote. An edition takes both from its plan.
     Tagged(Vec<[u32; 2]>),
 }
 

@@ -56,11 +56,13 @@ impl Plan {
         let Some(output) = self.block(task).output() else { return vec![task] };
         let name = self.name(task);
         let Some((process, suffix)) = output.split(&name) else { return vec![task] };
+        // A revision gives no tag to an output that it adds.
+        let suffix = suffix.strip_suffix(self.revision_tag()).unwrap_or(suffix);
         let find = |(place, other): (u8, &String)| {
             if place == output.own {
                 return Some(task);
             }
-            let sibling = self.producer(&format!("{process}/{other}{suffix}"))?;
+            let sibling = self.version_of(&format!("{process}/{other}{suffix}"))?;
             let its = self.block(sibling).output()?;
             (its.own == place && its.names == output.names).then_some(sibling)
         };

@@ -101,6 +101,8 @@ pub enum Health {
     Open,
     /// It has a result, or is skipped.
     Done,
+    /// Its result is accepted, and cannot be made again, since an input is deleted.
+    Irreplaceable,
     /// Its result may have been deleted after a release, and can be made again.
     Gone,
     /// It is gone, and a search has shown that no node has it.
@@ -175,7 +177,7 @@ impl Plan {
         Some(copy)
     }
 
-    fn revision_tag(&self) -> &str {
+    pub(super) fn revision_tag(&self) -> &str {
         self.def.revision().map_or("", |revision| &revision.tag)
     }
 

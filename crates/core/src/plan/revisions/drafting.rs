@@ -1,11 +1,13 @@
 //! Comparing a corrected file with its plan as that now stands.
 
 mod following;
+mod sparing;
 mod times;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::times::shift_editions;
 use super::{Health, Relative, Revision, Version, Versions};
@@ -43,6 +45,12 @@ struct Drafting<'p> {
     /// The plain names that are made again, and those of them whose readers have yet to be.
     fresh: FxHashSet<String>,
     unfollowed: Vec<String>,
+    /// Those whose inputs and fellow outputs have yet to be looked at.
+    unsupplied: Vec<String>,
+    /// The plain names on which an unchanged, irreplaceable result is built, each with one such.
+    relied_on: OnceCell<FxHashMap<String, TaskId>>,
+    /// A warning of the first task that stays as it is for the sake of such a result.
+    spared: Option<String>,
     own: BTreeSet<u32>,
     followers: BTreeSet<TaskId>,
     replaced: BTreeSet<TaskId>,
@@ -57,7 +65,9 @@ fn work_of(block: &BlockDef) -> impl PartialEq {
         BlockKey::Cores(_) | BlockKey::Memory(_) | BlockKey::Nodes(_) | BlockKey::Editions(_) => {
             None
         }
-        BlockKey::Output(Output { file, .. }) => Some(Err(file)),
+        BlockKey::Output(Output { file, .. }) => Some(Err(Some(file))),
+        // It only matters that the program does not see that input.
+        BlockKey::PriorityFrom(_) => Some(Err(None)),
         other => Some(Ok(other)),
     });
     let BlockDef { kind, kind_version, inputs, args, verify, gather, .. } = block;
@@ -86,6 +96,9 @@ impl Plan {
             former: former.iter().cloned().collect(),
             fresh: FxHashSet::default(),
             unfollowed: Vec::new(),
+            unsupplied: Vec::new(),
+            relied_on: OnceCell::new(),
+            spared: None,
             own: BTreeSet::new(),
             followers: BTreeSet::new(),
             replaced: BTreeSet::new(),
@@ -105,12 +118,12 @@ impl Plan {
         for task in 0..self.task_count() {
             drafting.compare(task)?;
         }
-        while let Some(name) = drafting.unfollowed.pop() {
-            self.consumers(&name, |tasks, _| tasks.for_each(|task| drafting.remake_own(task)));
-            for version in drafting.versions.all(&name) {
-                drafting.follow(&version.name);
-            }
-            drafting.restore_inputs(&name);
+        drafting.follow_fresh();
+        drafting.remake_lost();
+        while let Some(name) = drafting.unsupplied.pop() {
+            drafting.restore_inputs(&name)?;
+            drafting.join_outputs(&name);
+            drafting.follow_fresh();
         }
         drafting.finish((first, number), dropped, witnesses)
     }
@@ -166,7 +179,10 @@ impl<'p> Drafting<'p> {
         };
         // A name and its latest version are the same data, but only the name follows revisions.
         let as_written = self.file.inputs(task);
-        if as_written != self.versions.inputs_as_written(old.task, old.plan) {
+        let before = self.versions.inputs_as_written(old.task, old.plan);
+        let only_adds_tags =
+            || as_written.iter().zip(&before).all(|(new, old)| new.starts_with(old));
+        if as_written != before && !(health == Health::Irreplaceable && only_adds_tags()) {
             return Ok(false);
         }
         let mut inputs = Vec::new();
@@ -196,8 +212,9 @@ impl<'p> Drafting<'p> {
                         && file.home() == written.plan.def.home()
                         && new == BlockDef { inputs, kind_version, ..block_of(&written) }
                 }
-                Health::Done | Health::Halted | Health::Gone => true,
-                Health::Lost | Health::Broken | Health::Cancelled => false,
+                Health::Done | Health::Irreplaceable | Health::Halted => true,
+                Health::Gone | Health::Lost => true,
+                Health::Broken | Health::Cancelled => false,
             })
     }
 
@@ -351,6 +368,7 @@ impl<'p> Drafting<'p> {
                 .iter()
                 .map(warn)
                 .chain(forked.iter().map(warn_of_fork))
+                .chain(self.spared.take())
                 .collect(),
         };
         if to_run == 0 && dropped > 0 {

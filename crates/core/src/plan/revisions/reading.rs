@@ -50,14 +50,22 @@ impl Version<'_> {
     /// Whether its planner wrote just this as its input at that position.
     fn names(&self, position: u32, input: &str) -> bool {
         let (plan, task) = (self.plan, self.task.index);
+        position < plan.block(task).input_count
+            && plan.input(task, position) == input
+            && plan
+                .is_named(task, position)
+                .unwrap_or_else(|| !plan.tags().iter().any(|tag| input.ends_with(tag)))
+    }
+}
+
+impl Plan {
+    /// Whether a planner wrote the input's tag. `None` where the plan's [tags](Self::tags) tell that.
+    pub(in crate::plan) fn is_named(&self, task: u32, position: u32) -> Option<bool> {
         let is_among = |inputs: &[[u32; 2]]| inputs.binary_search(&[task, position]).is_ok();
-        let recorded = plan.def.keys.iter().find_map(|key| match key {
+        self.def.keys.iter().find_map(|key| match key {
             PlanKey::Named(inputs) if is_among(inputs) => Some(true),
             PlanKey::Tagged(inputs) if is_among(inputs) => Some(false),
             _ => None,
-        });
-        position < plan.block(task).input_count
-            && plan.input(task, position) == input
-            && recorded.unwrap_or_else(|| !plan.tags().iter().any(|tag| input.ends_with(tag)))
+        })
     }
 }

@@ -3,6 +3,8 @@
 use corvid_core::io::Sealing;
 use corvid_core::time::SOL;
 
+use corvid_core::plan::{BlockKey, Output};
+
 use super::*;
 use crate::known_issues::on;
 
@@ -237,4 +239,79 @@ fn a_follower_is_delivered_to_every_home_of_its_plan() {
     }
     let (node, task) = (bench.hosts[0].node.inspect(0), latest(&bench, q)[0].task);
     assert!(node.plan(task.plan).unwrap().deliver(task.index).contains(&NodeId(5)));
+}
+
+#[test]
+fn a_plans_own_input_is_not_made_again_at_the_cost_of_an_accepted_result() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    for name in ["raw/frame", "raw/other"] {
+        bench.put(0, name, name);
+        meet(&mut bench);
+        bench.link_all();
+    }
+    let file = |frame, word, mask| {
+        let mut tasks = vec![("mask", "", &[][..]), (mask, "", &[])];
+        tasks.dedup();
+        let readers = [("rocks", "", &[frame, "mask"][..]), ("map", word, &[mask])];
+        small("q", &[&tasks[..], &readers].concat())
+    };
+    let q = bench.submit(0, &file("raw/frame", "1", "mask"));
+    finish(&mut bench, [q, q]);
+    release_and_delete(&mut bench, "raw/frame");
+    release_and_delete(&mut bench, "mask");
+    let refusal = revise(&mut bench, 0, q, file("raw/frame", "2", "mask")).unwrap_err();
+    assert!(refusal.contains("would replace the accepted rocks"), "{refusal}");
+    assert_eq!(revise(&mut bench, 0, q, file("raw/frame", "2", "copy")), Ok([2, 2, 0]));
+    assert!(bench.run_until(|it| latest(it, q).iter().all(|it| it.stage == Stage::Accepted)));
+    assert_eq!(stands_for(&bench, "rocks").unwrap(), "rocks");
+    assert_eq!(revise(&mut bench, 0, q, file("raw/other", "2", "copy")), Ok([2, 2, 0]));
+}
+
+#[test]
+fn a_result_that_cannot_be_made_again_is_kept_if_the_file_names_the_version_that_it_read() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(0, "raw/frame", "frame");
+    let file = |mesh: &str| small("q", &[("figure", "", &["raw/frame", mesh])]);
+    let (p, q) = (bench.submit(0, &meshes("1")), bench.submit(0, &file("mesh")));
+    revise(&mut bench, 0, p, meshes("2")).unwrap();
+    finish(&mut bench, [p, q]);
+    release_and_delete(&mut bench, "raw/frame");
+    let named = file(&stands_for(&bench, "mesh").unwrap());
+    assert_eq!(revise(&mut bench, 0, q, named), Ok([1, 0, 0]));
+}
+
+/// Adds a second output to the mesh. The map reads the first, and a frame.
+fn add_an_output(deletes_frame: bool) -> [u32; 3] {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(0, "raw/frame", "frame");
+    let file = |names: &[&str]| {
+        let mut file = small("p", &[("map", "", &["raw/frame", "mesh/coarse"])]);
+        for (own, &name) in (0..).zip(names) {
+            let names = names.iter().map(|&it| it.into()).collect();
+            let output = Output { names, own, file: name.into(), on_request: false };
+            let (name, keys) = (format!("mesh/{name}"), [BlockKey::Output(output)].into());
+            file.blocks.push(BlockDef { name, keys, ..block("", 1, &[], false) });
+        }
+        file
+    };
+    let p = bench.submit(0, &file(&["coarse"]));
+    finish(&mut bench, [p, p]);
+    if deletes_frame {
+        release_and_delete(&mut bench, "raw/frame");
+    }
+    revise(&mut bench, 0, p, file(&["coarse", "fine"])).unwrap()
+}
+
+#[test]
+fn an_added_output_takes_the_others_along_unless_that_strands_an_accepted_result() {
+    assert_eq!([false, true].map(add_an_output), [[0, 3, 0], [2, 1, 0]]);
+}
+
+#[test]
+#[should_panic(expected = "the new output runs alone")]
+fn an_added_output_is_checked_against_one_that_must_stay() {
+    assert!(add_an_output(true)[1] > 1, "the new output runs alone");
 }

@@ -17,13 +17,13 @@ fn inputs(bench: &Bench, name: &str) -> Vec<String> {
     node.plan(task.plan).unwrap().inputs(task.index)
 }
 
-fn is_current(bench: &Bench, name: &str) -> bool {
+pub(super) fn is_current(bench: &Bench, name: &str) -> bool {
     let node = bench.hosts[0].node.inspect(0);
     let task = node.producer(name).unwrap();
     node.ancestry([task.plan].into_iter()).check([task].into_iter()).is_ok()
 }
 
-fn redo(bench: &mut Bench, plan: PlanId, name: &str) {
+pub(super) fn redo(bench: &mut Bench, plan: PlanId, name: &str) {
     let kin = bench.hosts[0].node.inspect(0).kin_to_redo(plan, &[]).unwrap();
     bench.submit(0, kin.redo((plan, 0..1), name, &[], Vec::new()).unwrap().def());
 }

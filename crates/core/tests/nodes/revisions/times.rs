@@ -1,6 +1,6 @@
 //! What a revision makes of starts, deadlines and the times of editions.
 
-use corvid_core::plan::{BlockKey, Draft, Editions, Repeat};
+use corvid_core::plan::{BlockKey, Draft, Editions, Health, Rating, Relative, Repeat};
 use corvid_core::time::{Millis, SECOND, SOL};
 
 use super::*;
@@ -233,4 +233,41 @@ fn a_home_that_is_late_for_an_edition_makes_its_own_too() {
     bench.link_all();
     pass(&mut bench, due + HOUR);
     assert!(most_inputs(&bench) >= 2, "only the short edition is made");
+}
+
+#[test]
+fn an_edition_of_a_redo_is_outdated_unless_it_names_the_version_that_is_replaced() {
+    for is_named in [false, true] {
+        let mut bench = Bench::new();
+        bench.link_all();
+        let meshes = |word| small("p", &[("mesh", word, &[])]);
+        let p = bench.submit(0, &meshes("1"));
+        revise(&mut bench, 0, p, meshes("2")).unwrap();
+        finish(&mut bench, [p, p]);
+        let mesh = if is_named { latest(&bench, p).remove(0).name } else { "mesh".into() };
+        let q = bench.submit(0, &plan(0..4, vec![gather("map", &["raw/none", &mesh], HOUR)]));
+        named::redo(&mut bench, q, "b");
+        first_edition(&mut bench, "b/map");
+        let node = bench.hosts[0].node.inspect(0);
+        let edition = node.plan(node.plans_named("b@e1")[0]).unwrap().name(0);
+        assert!(named::is_current(&bench, &edition));
+        revise(&mut bench, 0, p, meshes("3")).unwrap();
+        assert_eq!(named::is_current(&bench, &edition), is_named);
+    }
+}
+
+#[test]
+fn an_accepted_task_is_kept_though_the_bounds_of_its_priority_change() {
+    let mut bench = Bench::new();
+    let file = |most| {
+        let mut file = small("p", &[("class", "", &[]), ("mesh", "", &["class"])]);
+        let rating = Rating { field: "worth".into(), least: 0, most };
+        file.blocks[1].keys.insert(BlockKey::PriorityFrom(rating));
+        file
+    };
+    let p = bench.submit(0, &file(9));
+    let [old, new] = [9, 7].map(|most| Plan::new(file(most), &bench.fleet).unwrap());
+    let (health, amended) = ([(0..2, Health::Done)].into_iter().collect(), Default::default());
+    let old = Relative { id: p, plan: old.into(), homes: vec![], begins: 0, health, amended };
+    assert_eq!(new.revise((p, 1), &[old], vec![], 0, &bench.fleet).unwrap().to_run, 0);
 }

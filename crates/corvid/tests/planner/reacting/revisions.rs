@@ -303,7 +303,6 @@ fn withdraw_names_only_the_revised_tasks_that_stand_for_those_it_was_given() {
 }
 
 #[test]
-#[should_panic(expected = "the outputs are of two runs")]
 fn an_output_that_a_revision_adds_agrees_with_the_kept_one_or_is_flagged() {
     let basin = Basin::with(&fleet(1, 2));
     let plan = |more: &str| {

@@ -12,8 +12,8 @@ use crate::node::inspect::Inspector;
 use crate::plan::{Health, Plan};
 
 impl Inspector<'_> {
-    /// The tasks of these plans that are [`Health::Gone`] or [`Health::Lost`]. A lost one that cannot be
-    /// made again counts as broken.
+    /// The tasks of these plans that are [`Health::Gone`], [`Health::Lost`] or [`Health::Irreplaceable`].
+    /// A lost one that cannot be made again counts as broken.
     pub(super) fn gone_of(&self, plans: &BTreeSet<PlanId>, file: &Plan) -> Vec<(TaskId, Health)> {
         let plans = plans.iter().take_while(|_| !self.node.storage.releases().known.is_empty());
         let plans = Vec::from_iter(plans.filter_map(|&id| Some((id, self.plan(id)?))));
@@ -36,12 +36,14 @@ impl Inspector<'_> {
                 && !self.node.plans.producers(name).any(|it| gone.contains_key(&it))
         };
         let (mut lacking, mut relied_on) = (Vec::new(), BTreeSet::new());
-        for &(id, plan) in plans.iter().take_while(|_| !gone.is_empty()) {
+        let mut irreplaceable = BTreeSet::new();
+        for &(id, plan) in &plans {
             let tasks = (0..plan.task_count()).filter(|&it| plan.inputs(it).iter().any(lacks));
             lacking.extend(tasks.map(|index| TaskId { plan: id, index }));
         }
         while let Some(task) = lacking.pop() {
             if self.node.cx.ledger.task(task).is_none_or(|it| it.closed && !it.is_replaced()) {
+                irreplaceable.insert(task);
                 lacking.extend(self.built_on(task, &mut relied_on).into_iter().filter(|it| {
                     gone.get(it)
                         .is_some_and(|plan| file.producer(&plan.plain_name(it.index)).is_none())
@@ -57,7 +59,11 @@ impl Inspector<'_> {
         }
         let health = |task| if gone.contains_key(&task) { Health::Lost } else { Health::Broken };
         let lost = lost.into_iter().map(|task| (task, health(task)));
-        gone.keys().map(|&task| (task, Health::Gone)).chain(lost).collect()
+        irreplaceable.retain(|task| {
+            self.plan(task.plan).is_some_and(|it| !self.may_be_deleted(&it.name(task.index)))
+        });
+        let irreplaceable = irreplaceable.into_iter().map(|task| (task, Health::Irreplaceable));
+        irreplaceable.chain(gone.keys().map(|&task| (task, Health::Gone))).chain(lost).collect()
     }
 
     /// The tasks on which this one is built, at any depth, but for those that were `seen` before.

@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::Drafting;
 use crate::ids::TaskId;
-use crate::plan::Plan;
 use crate::plan::revisions::{Health, Version};
+use crate::plan::{Plan, PlanError};
 
 impl<'p> Drafting<'p> {
     /// The tasks of other plans that read the dataset, and that are still meant to count.
@@ -21,6 +21,17 @@ impl<'p> Drafting<'p> {
 
     fn is_cancelled(&self, task: TaskId) -> bool {
         matches!(self.health(task), Some(Health::Cancelled | Health::Halted))
+    }
+
+    /// Takes along all that is built on a fresh task.
+    pub(super) fn follow_fresh(&mut self) {
+        while let Some(name) = self.unfollowed.pop() {
+            self.file.consumers(&name, |tasks, _| tasks.for_each(|task| self.remake_own(task)));
+            for version in self.versions.all(&name) {
+                self.follow(&version.name);
+            }
+            self.unsupplied.push(name);
+        }
     }
 
     pub(super) fn follow(&mut self, dataset: &str) {
@@ -45,12 +56,12 @@ impl<'p> Drafting<'p> {
     /// Makes those of a fresh task's inputs again whose results are gone. An edition lies within one
     /// plan, so the open inputs through which the task gets its editions come along too, unless the
     /// revision would hold them back.
-    pub(super) fn restore_inputs(&mut self, plain: &str) {
+    pub(super) fn restore_inputs(&mut self, plain: &str) -> Result<(), PlanError> {
         let own = self.file.producer(plain).map(|task| (None, self.file, task));
         let other = |it: Version<'p>| (Some(it.task.plan), it.plan, it.task.index);
         let Some((id, plan, task)) = own.or_else(|| self.versions.live(plain).pop().map(other))
         else {
-            return;
+            return Ok(());
         };
         let written = match id {
             Some(id) => self.versions.inputs_as_written(TaskId { plan: id, index: task }, plan),
@@ -67,7 +78,7 @@ impl<'p> Drafting<'p> {
                 let begins = self.relatives[&version.task.plan].begins.max(self.now);
                 let is_in_time = self.start().is_none_or(|start| start <= begins);
                 match (self.health(version.task), own) {
-                    (Some(Health::Gone), Some(task)) => self.remake_own(task),
+                    (Some(Health::Gone | Health::Lost), Some(task)) => self.restore(task, plain)?,
                     (Some(Health::Gone | Health::Lost), None) => {
                         self.take_along(version.task, version.plan)
                     }
@@ -78,6 +89,7 @@ impl<'p> Drafting<'p> {
                 }
             }
         }
+        Ok(())
     }
 
     /// Gives up the followers for which it would have to choose one side of a fork, with all that is
