@@ -12,4 +12,4 @@ Found by a tester, a model that read the fix of [put-wait-saved-on-released-copy
 
 **Cost.** A search of the book for each released raw copy that is looked up. It was not measured.
 
-**Test.** [The script](../../tests/bugs/rotten-put-saved-on-released-copy/README).
+**Test.** `keeping::nor_is_it_once_the_new_copy_has_rotted`.

@@ -232,6 +232,11 @@ impl Simulation {
         self.act(|world| world.call(id, |node, now| node.handle(now, Event::Kinds(kinds))));
     }
 
+    /// Tells a node that is awake that a read of this pack has failed.
+    pub fn find_rotten(&mut self, id: NodeId, pack: corvid_core::ids::PackId) {
+        self.act(|world| world.call(id, |node, now| node.handle(now, Event::Rotten(pack))));
+    }
+
     /// An instrument offers a raw dataset to a node that is awake.
     pub fn put(&mut self, item: RawItem) -> Result<(), Refusal> {
         self.act(|world| world.put(item))

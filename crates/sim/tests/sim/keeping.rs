@@ -84,6 +84,22 @@ fn data_that_is_put_again_is_not_saved_by_its_released_copies() -> Outcome {
 }
 
 #[test]
+fn nor_is_it_once_the_new_copy_has_rotted() -> Outcome {
+    let (mut world, [rover, ..]) = drained_and_cut_off(&release("1h", "rover-1", "raw/"))?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!(state(&world, rover, "raw/0"), Firmness::Saved);
+    world.put_now(rover, "raw/0", 200 * MB)?;
+    world.command(rover, Command::Flush)?;
+    world.run_for(MINUTE)?;
+    let new = inspect(&world, rover).copies("raw/0")[0].extent.pack;
+    world.find_rotten(rover, new);
+    world.run_for(MINUTE)?;
+    assert_eq!(inspect(&world, rover).copies("raw/0").len(), 1);
+    assert_eq!(state(&world, rover, "raw/0"), Firmness::Local);
+    Ok(())
+}
+
+#[test]
 fn a_pin_that_the_keepers_hear_of_too_late_gets_keepers_again() -> Outcome {
     for pinned_on in ["rover-1", "lander-2"] {
         let (mut world, nodes @ [rover, first, _]) =
