@@ -215,14 +215,8 @@ impl Warden {
         }
         let mut log = Log::new(order.limits.log_bytes);
         self.may_be_shut_down = false;
-        let mut ended = laid_out.and_then(|()| self.run(&order, &mut log));
-        if let Some(locker) = &order.checkpoint
-            && matches!(ended, Err(Fault::Task(_)))
-            && !self.may_be_shut_down
-            && let Err(error) = locker.file(&self.folder.beside(checkpoints::FOLDER)).discard()
-        {
-            ended = Err(io::Error::other(error).into());
-        }
+        let ended = laid_out.and_then(|()| self.run(&order, &mut log));
+        let ended = self.discard_checkpoint_if_failed(&order, ended);
         let verdict = match ended {
             Ok(verdict) => verdict,
             Err(Fault::Dismissed) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -311,6 +305,24 @@ impl Warden {
         doubts.into_iter().flatten().next().or(Some(Doubt::Signals))
     }
 
+    /// It would let the next try or run begin past the cause of the failure.
+    fn discard_checkpoint_if_failed<T>(
+        &self,
+        order: &Order,
+        ended: Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        if let Some(locker) = &order.checkpoint
+            && matches!(ended, Err(Fault::Task(_)))
+            && !self.may_be_shut_down
+        {
+            locker
+                .file(&self.folder.beside(checkpoints::FOLDER))
+                .discard()
+                .map_err(io::Error::other)?;
+        }
+        ended
+    }
+
     /// Starts the program again if its files outgrow memory or watching may have disturbed it, if its output holds
     /// its own name or may have gone astray, and for as long as a try leaves its standard output in doubt.
     /// Each of those has stricter terms than the last. Openings are held up
@@ -333,6 +345,7 @@ impl Warden {
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             let tried = self.supervise(order, program, &mut next, log);
+            let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
             let stray = LazyCell::new(|| naming::find_stray(self.shared.folders()));
             match tried {

@@ -71,6 +71,17 @@ pub async fn only_what_was_declared_is_resumed_and_only_once() {
     assert_eq!(text(rig.run(&kind, &FRAME).await), "fresh\n");
 }
 
+pub async fn that_of_a_failed_try_is_not_resumed() {
+    let rig = Rig::with(|_, settings| settings.sandbox = false);
+    let kind = program(&format!("trap : ALRM; : > f; {}; exit 3", awaiting(&rig.path("kept"))));
+    let release = async {
+        until("it is kept", || checkpoint_bytes(&rig.path("tasks")) > 0).await;
+        fs::write(rig.path("kept"), "").unwrap();
+    };
+    fails(tokio::join!(rig.run(&kind, &[]), release).0, "exit status: 3");
+    assert_eq!(checkpoint_bytes(&rig.path("tasks")), 0);
+}
+
 pub async fn another_version_or_input_begins_afresh() {
     let mut rig = Rig::new();
     let kind = long(&rig);

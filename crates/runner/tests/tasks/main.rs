@@ -100,6 +100,7 @@ fn main() -> ExitCode {
             one_outlasts_a_shutdown_that_signals_the_task_first,
             an_update_of_the_system_begins_afresh,
             a_program_that_was_swapped_and_put_back_begins_afresh,
+            that_of_a_failed_try_is_not_resumed,
             one_from_a_backup_is_not_resumed,
             only_what_was_declared_is_resumed_and_only_once,
             another_version_or_input_begins_afresh,
