@@ -8,4 +8,7 @@ A model found it with `tests/bugs/restart-after-wipe-drops-posted-pin`. A wiped 
 
 **Test.** `so_does_one_whose_restored_writer_restarts_before_it_hears_from_anyone` failed before. Its twin for a wipe did not, since an archive learns of that from `keys/sent`. Only the script shows the wipe of a rover.
 
-**Cost.** One more record in format 1.7, written at each start. A loss is still missed after 128 starts without word from anyone.
+**Cost.** One more record in format 1.7, written at each start.
+
+**After 128 starts.** The full list dropped its first start, which dates it, so the loss was missed again. It now drops the second.
+`so_does_one_whose_writer_restarts_more_often_than_its_disk_lists` failed before. Word of a start that has left the list can now pass for a loss, which holds up sweeps for one `silence`.

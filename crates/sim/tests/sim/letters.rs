@@ -410,6 +410,35 @@ mod known_issues {
     }
 
     #[test]
+    fn nor_does_a_pack_of_which_only_the_last_letters_come_after_that_news() -> Outcome {
+        let (way, rate) = (["lander-1", "archive-1"], [4_000_000, 0]);
+        let sky = Sky::default().row((0, MINUTE), way, rate, MINUTE);
+        let sky = sky.row((MINUTE, 10 * MINUTE), way, rate, 20 * HOUR);
+        let sky = sky.down(HOUR, HOUR + 10 * MINUTE).both(30 * HOUR, 40 * HOUR);
+        let lasting = MINUTE;
+        for fault in [FaultKind::Wipe { lasting }, FaultKind::Crash { lasting }] {
+            let mut world = sky.script().start();
+            let [mars, earth] = ends(&world);
+            world.put_now(mars, "raw/0", 40 * MB)?;
+            world.run_until(15 * MINUTE)?;
+            world.inject(mars, fault);
+            world.run_until(10 * HOUR)?;
+            // A writer that only restarted has sent the rest again.
+            assert_eq!(has(&world, earth, "raw/0"), has(&world, mars, "raw/0"));
+            world.run_until(22 * HOUR)?;
+            assert!(has(&world, earth, "raw/0"));
+            assert!(
+                has(&world, mars, "raw/0") || !world.audit().was_saved("raw/0"),
+                "one disk has it"
+            );
+            world.run_until(40 * HOUR)?;
+            assert!(has(&world, mars, "raw/0") && world.audit().was_saved("raw/0"));
+            audited(world);
+        }
+        Ok(())
+    }
+
+    #[test]
     fn a_pin_that_survives_only_in_a_letter_stops_a_release() {
         for restarts in [&[][..], &[10 * HOUR]] {
             pin_in_the_post(FaultKind::Wipe { lasting: MINUTE }, restarts);
@@ -434,7 +463,18 @@ mod known_issues {
         pin_in_the_post(restore, &[320 * MINUTE, 400 * MINUTE]);
     }
 
+    #[test]
+    fn so_does_one_whose_writer_restarts_more_often_than_its_disk_lists() {
+        let restarts = Vec::from_iter((0..140).map(|it| 305 * MINUTE + it * 45 * SECOND));
+        let restore = FaultKind::Rollback { lasting: MINUTE, age: 4 * HOUR };
+        pin_in_the_post_with_pauses(restore, &restarts, SECOND);
+    }
+
     fn pin_in_the_post(loss: FaultKind, restarts: &[u64]) {
+        pin_in_the_post_with_pauses(loss, restarts, MINUTE);
+    }
+
+    fn pin_in_the_post_with_pauses(loss: FaultKind, restarts: &[u64], lasting: u64) {
         let sky = Sky::default().near("lander-1", "lander-2").both(0, 3 * HOUR);
         let sky =
             sky.row((4 * HOUR, 5 * HOUR), ["archive-1", "lander-2"], [1_000_000, 0], 20 * HOUR);
@@ -456,7 +496,7 @@ mod known_issues {
         world.inject(earth, loss);
         for &at in restarts {
             world.run_until(at).unwrap();
-            world.inject(earth, FaultKind::Crash { lasting: MINUTE });
+            world.inject(earth, FaultKind::Crash { lasting });
         }
         world.run_until(4 * DAY).unwrap();
         assert!(!has(&world, mars, "raw/unpinned"), "the sweeps never end");

@@ -49,8 +49,8 @@ impl Context {
             *clock = stored.filter(|it| it.start == clock.start).unwrap_or(*clock);
         }
         if starts.clocks.len() >= MOST_STARTS {
-            starts.clocks.remove(0);
-            starts.began_empty = false;
+            // The first dates the list. So word of a start that has left it passes for a loss, which is safe.
+            starts.clocks.remove(1);
         }
         self.new_disk.began_empty = began_empty;
         self.save_start_after(starts);
