@@ -153,6 +153,7 @@ These are measurements and checks, with their methods.
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [Scripts whose set-up changed for 0.6.0](runs/changed-set-ups-of-0.6.0.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
+- [The main job of 0.6.0 on real processes](runs/real-processes-of-0.6.0.md)
 - [The record, repeated on the fixes of 0.6.0](runs/record-of-0.6.0.md)
 - [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
 - [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
@@ -261,6 +262,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A dropped result passed for part of the plan](bugs/latest-leaves-dropped-result.md)
 - [A dry run for a standing plan promises an order that is then refused](bugs/standing-dry-run-promises-refused-order.md)
 - [A failed `fallocate` cut both runs](bugs/failed-fallocate-confirmed.md)
+- [A failed try resumed from its checkpoint, and its short output was accepted](bugs/interruptible-run-resumes-after-failure.md)
 - [A failed try was resumed from its own checkpoint, and accepted](bugs/failed-run-resumes-and-is-accepted.md)
 - [A far rover made a second plan of a file whose plan it listed](bugs/far-rover-doubles-known-plan.md)
 - [A far rover sealed a folder of results, and their readers were skipped](bugs/far-seal-skips-readers-of-results.md)
@@ -288,7 +290,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A gather's known mismatch was not flagged](bugs/gather-hides-known-mismatch.md)
 - [A group that has a plan without its tokens runs cancelled tasks](bugs/presumed-tokens-run-cancelled-tasks.md)
 - [A held opening failed a sound program](bugs/held-opening-fails-sound-program.md)
-- [A home announces a result whose bytes it lacks](bugs/home-announces-result-it-lacks.md)
 - [A home that forgot its takeover never announced its stowed results](bugs/rolled-back-heir-announces-nothing-stowed.md)
 - [A home without slots gives its tokens to a node that is cut off](bugs/idle-home-gives-tokens-to-absent.md)
 - [A keeper that restarted deleted first what had just been held](bugs/restart-forgets-end-of-hold.md)
@@ -388,6 +389,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restart beside a cut transfer deleted all released data](bugs/restart-beside-cut-transfer-deletes-all.md)
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
+- [A restart soon after a restore forgot the copy's hollow packs](bugs/restart-forgets-hollow-packs.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
 - [A restore of the whole folder went unnoticed](bugs/restored-keys-seal-short.md)
 - [A restore revives released data](bugs/restore-revives-released-data.md)
@@ -420,10 +422,11 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision of the plan that lost counted only in part](bugs/losing-rival-loses-revision.md)
 - [A revision on a rover replaced accepted results by tasks that could never run](bugs/revision-elsewhere-strands-accepted.md)
 - [A revision postponed another plan's gather](bugs/revision-postpones-other-plans-gather.md)
+- [A revision ran accepted tasks again for a changed `most` of their priority](bugs/priority-bounds-rerun-accepted.md)
 - [A revision replaced an accepted result by a task that could not run](bugs/remade-input-strands-accepted-reader.md)
 - [A revision replaced an unchanged task that names a version, if another task read that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
-- [A revision that makes a deleted input again also replaces that plan's accepted results of it, even by tasks that cannot run](bugs/own-remade-input-strands-accepted.md)
+- [A revision that made a deleted input again also replaced that plan's accepted results of it, even by tasks that could not run](bugs/own-remade-input-strands-accepted.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
 - [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
 - [A rover that had been off revived a dead node](bugs/waking-rover-revives-dead-node.md)
@@ -449,6 +452,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A shutdown while an output is being stored loses the run and its checkpoint](bugs/shutdown-at-end-loses-all-progress.md)
 - [A signal that ends a run's first held call fails a sound task](bugs/first-held-call-fails-task.md)
 - [A signal to a task's first process went unseen](bugs/signal-to-first-process-unseen.md)
+- [A simulated home announced a result whose bytes it lacked](bugs/home-announces-result-it-lacks.md)
 - [A skip did not spread to a far basin's plan](bugs/far-task-never-skipped.md)
 - [A skipped task whose only run was lost stays local](bugs/skipped-task-stays-local.md)
 - [A slow refusal, and a disk over its `storage`](bugs/two-faults-of-puts.md)
@@ -536,8 +540,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An order of 0.5.0 kept later cancels from a standing plan's other id](bugs/old-order-splits-standing-plan.md)
 - [An order went to the filter before the one that was shown (W3)](bugs/w3-order-for-old-filter.md)
 - [An orphaned `sleep` beside a helper failed the task](bugs/orphan-sleep-beside-helper-fails.md)
+- [An outdated edition of a redo passed for the latest](bugs/redos-edition-passes-for-latest.md)
 - [An outdated forecast file stopped a fleet change, and then the node](bugs/old-forecast-blocks-fleet-change.md)
-- [An output that a revision adds comes from another run than those that it keeps, and nothing is flagged if the program varies](bugs/added-output-mixes-runs.md)
+- [An output that a revision added came from another run than those that it kept, and nothing was flagged if the program varied](bugs/added-output-mixes-runs.md)
 - [An unconfirmed result was announced as soon as its input was flagged](bugs/unverified-result-is-announced.md)
 - [An unmounted program ran as the next version](bugs/old-mount-runs-as-new-version.md)
 - [An unsealed frame is never called lost if the home never had it](bugs/only-the-home-seeks-a-lost-frame.md)
@@ -920,7 +925,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [withdrawn-skipped-task-refuses-gather](bugs/withdrawn-skipped-task-refuses-gather.md)
 - [withdrawn-twin-served](bugs/withdrawn-twin-served.md)
 - [Without inodes, a keeper deletes its newest release before older ones](bugs/inode-costs-newest-release.md)
-- [Without namespaces, a failed program that handles a timer's signal resumes from its checkpoint, and its short output can be accepted](bugs/interruptible-run-resumes-after-failure.md)
 - [Without namespaces, a program that falls back when it lacks a semaphore gives no result](bugs/served-semaphore-ends-fallback.md)
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)

@@ -1,5 +1,13 @@
-# Without namespaces, a failed program that handles a timer's signal resumes from its checkpoint, and its short output can be accepted
+# A failed try resumed from its checkpoint, and its short output was accepted
 
-**Open.** A model found it, and [its script](../../tests/bugs/interruptible-run-resumes-after-failure/README) shows it on real nodes. No fix has been tried.
+Found by a tester, a model that read the warden.
 
-**Cause,** by reading. `supervise_until_settled` makes a try again if a signal could have disturbed it, and keeps its checkpoint though it failed. It is as old as d41eeb1d at least.
+**How it showed.** Without namespaces, a program that handles a timer's signal failed after a checkpoint. Its next try began past the cause of the failure, and exited 0.
+
+**Cause.** `supervise_until_settled` makes a try again if a signal could have disturbed it. The checkpoint was discarded only after a whole run had failed.
+
+**Fix.** It is discarded after every failed try too, by the same function.
+
+**Cost.** Such a try starts from the beginning.
+
+**Test.** `checkpoints::that_of_a_failed_try_is_not_resumed`.
