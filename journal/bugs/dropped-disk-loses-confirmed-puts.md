@@ -13,4 +13,5 @@ It takes any disk that is mounted there, also an empty one.
 
 **Cost.** If the disk never returns, the node does nothing until it gets another or is restarted.
 
-The fix of [the late mount](late-mount-loses-confirmed-puts.md) has since extended the wait to a new process, and to bind mounts.
+**Limits.** A new process knows no earlier mount, which is [the late mount](late-mount-loses-confirmed-puts.md).
+A mount point is told by its device, so a bind mount within one file system is not seen as one (read).

@@ -10,16 +10,8 @@ A tester that is a model found it on real nodes. Nine puts and a plan were gone 
 
 **Cost.** Two `stat` calls for each commit.
 
-## Puts before the mount
+What the node confirmed *before* the mount stays in the hidden folder. An empty mount point is just what a node finds after a wipe, so to the fleet the mount is the restore of an old disk.
+`known_issue_a_late_mount_hides_no_put` in crates/corvid/tests/mounts.rs is expected to fail.
 
-Those stayed in the hidden folder, since an empty mount point is just what a node finds after a wipe.
-
-**Fix.** A node whose data and keys lie on different mounts notes the mount point in `keys/mount`. A new process waits until any disk is mounted there.
-It ignores the note if the data folder is elsewhere now, or has a store that was used or put there after the note. A bind mount within one file system now counts as a mount.
-
-**Test.** `a_late_mount_hides_no_put` in crates/corvid/tests/mounts.rs replaces the expected failure.
-
-**Cost.** A node whose data disk has died no longer goes on without it after a restart, until the operator deletes the note.
-
-**Still open.** A disk that the node has never run on hides what came before its first mount. Until then the node sees just what one sees that will never get a disk.
-`known_issue_a_first_mount_hides_no_put` is expected to fail.
+**Tried and undone.** In f27bca62 a node noted its data disk's mount point in `keys/`, and a new process waited for that mount. A test of what this should leave open did not behave as predicted, and that was not traced.
+The rule also kept a node with a dead disk from starting, which the manual allows.

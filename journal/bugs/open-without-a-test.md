@@ -2,8 +2,6 @@
 
 Developers that are models read these in the code, as what their fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
-- [A pin in the post stops no sweep if its node, after losing its disk, starts 128 times without hearing from anyone.](restart-after-wipe-drops-posted-pin.md)
-- [After a restore in place that keeps no times and skips equal files, a hollow copy counts until the scrub reads it.](power-cut-reads-whole-store.md)
 - [The feed announces an unconfirmed result once a flagged task that it was built on cannot finish.](unverified-result-is-announced.md)
 - [One node's two cut runs can outvote its whole one, if its or the minter's fleet file is outdated and names no other host.](old-fleet-file-lets-one-node-outvote.md)
 - [In a fleet of over 128 nodes, two datasets of one name are not flagged while the keepers of one meet no node that ferries.](large-fleet-misses-stranded-clash.md)

@@ -37,7 +37,7 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     if pause > LONGEST_PAUSE {
         tracing::warn!(?pause, "waiting for mission_epoch, which is ahead of the wall clock");
     }
-    let mut mount = Mount::recall(&setup.settings);
+    let mut mount = Mount::default();
     loop {
         let sleep = async {
             tokio::time::sleep(pause).await;
@@ -65,9 +65,7 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
 /// That may take for ever, so clients are not kept waiting.
 async fn wait_for_disk(mount: &Mount, api: &TcpListener) {
     if mount.is_bare() {
-        tracing::error!(
-            "waiting for the data disk to be mounted; to go on without it, delete keys/mount and restart"
-        );
+        tracing::error!("waiting for the data disk to be mounted; a restart goes on without it");
     }
     let is_back = async {
         while mount.is_bare() {

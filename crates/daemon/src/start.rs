@@ -60,7 +60,6 @@ pub fn run(
     let (handle, committer, records) = open(setup, to_engine)?;
     // The disk may have come or gone meanwhile.
     mount.require(&setup.settings.data)?;
-    mount.note(&setup.settings);
     sync_keys_and_settings(&setup.settings);
     // Only with the store's lock, or a second process would send the clients astray.
     if let Some(path) = &setup.settings.api.address_file {

@@ -21,7 +21,6 @@ pub const DATABASE: &str = "records.db";
 pub const BOOK: &str = "book.db";
 pub const HEAP: &str = "bytes";
 pub const RESERVE: &str = "reserve";
-/// A file that every start writes.
 pub const TALLY: &str = "commits";
 /// A file in which the scrub may keep its place.
 pub const SCRUB_PLACE: &str = "scrubbed";
