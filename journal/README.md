@@ -389,7 +389,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restart beside a cut transfer deleted all released data](bugs/restart-beside-cut-transfer-deletes-all.md)
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
-- [A restart soon after a restore forgot the copy's hollow packs](bugs/restart-forgets-hollow-packs.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
 - [A restore of the whole folder went unnoticed](bugs/restored-keys-seal-short.md)
 - [A restore revives released data](bugs/restore-revives-released-data.md)

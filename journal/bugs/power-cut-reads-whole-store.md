@@ -9,4 +9,3 @@ A model found it with `tests/bugs/power-cut-reads-whole-store`. The cut came a s
 **Test.** `nor_has_a_power_cut_that_parts_the_count_of_commits_from_its_times` failed before.
 
 **Cost.** Only the scrub finds a hollow pack after a restore that writes in place, keeps no times and also skips equal files.
-`known_issue_or_both_keeps_no_times_and_skips_equal_files` is expected to fail. No fix was tried. After a clean stop, the digest of the heap's times could show such a restore.

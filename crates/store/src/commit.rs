@@ -158,8 +158,7 @@ impl Committer {
         written?;
         self.upgrade = None;
         if let Some(commits) = changes.commits {
-            let is_gone = |pack: &_| matches!(changes.layouts.get(pack), Some(None));
-            self.reserve.spend_on(|| self.tally.write(commits, is_gone))?;
+            self.reserve.spend_on(|| self.tally.write(commits))?;
         }
         // After the records, or a crash between the two would pass for a loss.
         self.sent.add(&pending.sent, &mut self.reserve)?;

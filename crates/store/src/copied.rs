@@ -13,15 +13,8 @@ use crate::error::{At, Error, Result};
 use crate::read::Source;
 use crate::store::Store;
 
-/// Even a clean file's sync flushes the device, so more than these would hold up every start.
-pub const MANY_FILES: usize = 1024;
-
-/// Whatever made a copy may have left it in the page cache, and no sign of it. Commits sync only what they write.
-/// To sync all `at_once` waits for other programs' writes too.
-pub fn make_durable(dir: &Path, at_once: bool) -> Result<()> {
-    if at_once {
-        return rustix::fs::syncfs(File::open(dir).at(dir)?).at(dir);
-    }
+/// Whatever made the copy may have left it in the page cache, and commits sync only what they write.
+pub fn make_durable(dir: &Path) -> Result<()> {
     sync_folder(&dir.join(HEAP))?;
     sync_folder(dir)
 }

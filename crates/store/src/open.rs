@@ -76,8 +76,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let handling = tally::handling(dir, &stats);
     let is_copy = handling == Handling::Copied;
     let files = heap::lengths(stats);
-    let is_usual = handling == Handling::Untouched && owner.as_ref().is_some_and(|it| !it.is_old);
-    reserve.spend_on(|| copied::make_durable(dir, is_usual && files.len() > copied::MANY_FILES))?;
+    if handling != Handling::Untouched || owner.as_ref().is_some_and(|owner| owner.is_old) {
+        reserve.spend_on(|| copied::make_durable(dir))?;
+    }
 
     let mut survey = Survey::begin(dir, owner.as_ref(), !files.is_empty())?;
     // Opening the database wipes out those signs, so a repair that is cut short needs another.
@@ -184,7 +185,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     if is_copy {
         flawed.extend(store.flawed_packs()?);
     }
-    reserve.spend_on(|| tally.adopt_without(flawed.iter().copied()))?;
+    if !is_copy || flawed.is_empty() {
+        reserve.spend_on(|| tally.adopt())?;
+    }
     damage.extend(flawed.into_iter().map(Damage::Missing));
     reserve.refill()?;
     let committer = Committer::new(store.clone(), table, reserve, tally, indexer, upgrade);

@@ -9,13 +9,12 @@
 //! the old files changes it. So does `chmod`. A clean stop therefore adds a digest of when each of the
 //! heap's files was last written, which `chmod` keeps, and which no file that was copied too early has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use corvid_core::ids::PackId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::directory::{self, FORMAT, TALLY};
@@ -59,7 +58,7 @@ pub enum Handling {
     Untouched,
     /// Its packs are as a clean stop left them, but may have been written again, and not synced.
     Touched,
-    /// It may be a copy of another, and has not been [adopted](Tally::adopt_without).
+    /// It may be a copy of another, and has not been [adopted](Tally::adopt).
     Copied,
 }
 
@@ -103,8 +102,6 @@ pub struct Tally {
     is_synced: bool,
     birth: [u8; 16],
     is_copy: bool,
-    /// The packs that keep it one.
-    flawed: BTreeSet<PackId>,
 }
 
 impl Tally {
@@ -118,25 +115,20 @@ impl Tally {
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
         let birth = birth(&file.metadata().at(&path)?);
-        let flawed = BTreeSet::new();
-        let mut tally = Self { path, file, commits, is_synced: false, birth, is_copy, flawed };
+        let mut tally = Self { path, file, commits, is_synced: false, birth, is_copy };
         tally.write_all(0)?;
         tally.sync()?;
         Ok(tally)
     }
 
-    /// Ends a store's being a copy, as soon as these packs are gone. Until then each start must find them.
-    pub fn adopt_without(&mut self, flawed: impl Iterator<Item = PackId>) -> Result<()> {
-        if !self.is_copy {
-            return Ok(());
-        }
-        self.flawed.extend(flawed);
-        self.write(self.commits, |_| false)
+    /// Ends a store's being a copy.
+    pub fn adopt(&mut self) -> Result<()> {
+        if self.is_copy { self.write(self.commits) } else { Ok(()) }
     }
 
-    pub fn write(&mut self, commits: u64, is_gone: impl Fn(&PackId) -> bool) -> Result<()> {
-        self.flawed.retain(|pack| !is_gone(pack));
-        (self.commits, self.is_copy) = (commits, !self.flawed.is_empty());
+    /// This adopts the store too, since a node that commits has been told what its start found.
+    pub fn write(&mut self, commits: u64) -> Result<()> {
+        (self.commits, self.is_copy) = (commits, false);
         self.write_all(0)
     }
 

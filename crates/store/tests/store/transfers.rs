@@ -293,36 +293,6 @@ fn that_holds_whether_the_restore_keeps_times_or_skips_equal_files() {
 }
 
 #[test]
-fn or_leaves_out_the_count_of_commits() {
-    // The missing count is one flaw, and the pack the other.
-    assert_eq!(flaws_after("rm -r data backup/commits && cp -a backup data"), 2);
-}
-
-#[test]
-#[should_panic(expected = "the hollow pack counts")]
-fn known_issue_or_both_keeps_no_times_and_skips_equal_files() {
-    assert_eq!(flaws_after("cp -r backup/bytes data"), 1, "the hollow pack counts");
-}
-
-#[test]
-fn a_copy_is_read_at_each_start_until_all_its_flawed_packs_are_gone() {
-    let (dir, packs) = (tempdir().unwrap(), [0, 1, 2].map(|seq| Sample::new(seq, &[KB])));
-    for pack in &packs[..2] {
-        Disk::open(dir.path()).put(pack);
-        flip_bit(dir.path(), pack, 0);
-    }
-    let tally = std::fs::File::options().write(true).open(dir.path().join("commits")).unwrap();
-    tally.set_len(32).unwrap();
-    tally.set_modified(std::time::UNIX_EPOCH).unwrap();
-    Disk::open(dir.path()).put(&packs[2]);
-    Disk::open(dir.path()).commit(deleting(id(0)));
-    assert_eq!(Disk::open(dir.path()).damage, [Damage::Missing(id(1))]);
-    Disk::open(dir.path()).commit(deleting(id(1)));
-    flip_bit(dir.path(), &packs[2], 0);
-    assert_eq!(Disk::open(dir.path()).damage, [], "an ordinary start reads no pack");
-}
-
-#[test]
 fn a_change_of_modes_after_a_clean_stop_has_no_pack_read() {
     // Rot changes no time of writing.
     let rot = "for it in $(ls data/bytes); do touch -r data/bytes/$it backup/bytes/$it; done \
