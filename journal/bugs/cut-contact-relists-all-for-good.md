@@ -10,7 +10,7 @@
 
 **Fix.** At most 16,000 shards are added to the list, pins and releases first. Any subset is safe, since a shard that is not listed is merely sent again.
 
-**Test.** `a_cut_contact_does_not_make_the_next_list_outlast_a_contact` in crates/core/src/sync/tests.rs. Before the fix its contact took 4.2 MB.
+**Test.** `a_cut_contact_does_not_make_the_next_list_outlast_a_contact` in crates/protocol/src/sync/tests.rs. Before the fix its contact took 4.2 MB.
 
 **What that left.** The first bug came back where the shards beyond those 16,000 filled a contact. One long contact brought a node 16,000 small shards and 200 large ones.
 In each of twelve brief contacts it then sent the large ones back, and its own news never crossed.

@@ -22,7 +22,7 @@ The late windows of the scaled runs were not traced, and no run had 63 processes
 
 The long contacts are those of [the measurements](../../docs/measurements.md#agreeing-after-a-long-absence). A cut wastes 100 to 200 kB, which is the message that it interrupts and the next summary. With 63 nodes, 60 s carry about 1.5 million such changes, where the bound is 1.7 million.
 
-**Test.** `a_cut_contact_keeps_what_arrived` in crates/core/src/sync/tests.rs already shows that no shard crosses twice.
+**Test.** `a_cut_contact_keeps_what_arrived` in crates/protocol/src/sync/tests.rs already shows that no shard crosses twice.
 
 ## Late windows on 63 processes
 
@@ -51,6 +51,6 @@ A test shows that this happens. That it is what happened in that run is inferred
 
 **The option that lost.** Forgetting whom it was level with at each recall would cost a rover a listing of every shard with every peer.
 
-**Test.** `detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level` in crates/core/src/sync/tests.rs failed before.
+**Test.** `detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level` in crates/protocol/src/sync/tests.rs failed before.
 
 **Cost.** One more lookup for each accepted lot that a peer sends. The note follows with the next push, and not in the opening.

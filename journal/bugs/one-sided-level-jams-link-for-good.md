@@ -14,7 +14,7 @@ the rover's scope had gained. The rover would send those back in every contact.
 The peer then had every shard that is not listed, so any change of one is news, and is listed once it has arrived. The added shards are only listed, and are not sent again. Folded ones are
 the exception: they share a line, and a peer that differs in it waits to be sent them. The messages and their order are the same.
 
-**Tests.** These failed with no fix: the three `brief_contacts_*` in crates/core/src/sync/tests.rs, which try both orders of the nodes, and
+**Tests.** These failed with no fix: the three `brief_contacts_*` in crates/protocol/src/sync/tests.rs, which try both orders of the nodes, and
 `brief_contacts_finish_an_exchange_that_leaves_only_one_side_level` in crates/core/tests/nodes/pins.rs. Both forms of the tester's script pass, in one contact and in three.
 
 **Cost.** After a cut exchange the list is longer, by [at most 16,000 shards](cut-contact-relists-all-for-good.md). Simulated with

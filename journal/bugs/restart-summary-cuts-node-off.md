@@ -11,7 +11,7 @@ the decoder charges 256 bytes for each new id against a limit of 64 MiB.
 **Fix.** Lists of shards go in messages of 8,000. The summary's earlier parts are a new message of wire version 5, and the peer answers once it has the last.
 The same mistake was in `Stock`, which names the definitions that a peer may pull, so a new node could not join such a fleet either. That one was found by a test, and not shown on real nodes.
 
-**Tests.** `nodes_agree_after_a_restart_however_many_plans_they_know` and `a_new_node_gets_all_plans_however_many_there_are` in crates/core/src/sync/tests.rs. Both failed before.
+**Tests.** `nodes_agree_after_a_restart_however_many_plans_they_know` and `a_new_node_gets_all_plans_however_many_there_are` in crates/protocol/src/sync/tests.rs. Both failed before.
 
 **Cost.** One more message for each 8,000 shards.
 

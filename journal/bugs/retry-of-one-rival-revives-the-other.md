@@ -9,6 +9,6 @@ revived both, and the one that was meant to stay cancelled won. It was a regress
 
 **Wrong guess.** Letting the retry only override the cancel. `status` would then have called the task `overridden`, and advised a new cancel.
 
-**Test.** `a_retry_for_one_rival_leaves_the_other_cancelled` and `a_cancel_for_one_rival_leaves_the_other_retried`, in `crates/core/src/ledger/undoing.rs`.
+**Test.** `a_retry_for_one_rival_leaves_the_other_cancelled` and `a_cancel_for_one_rival_leaves_the_other_retried`, in `crates/ledger/src/ledger/undoing.rs`.
 
 **Cost.** One more tally in such a task. The formats are unchanged.

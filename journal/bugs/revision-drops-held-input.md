@@ -7,7 +7,7 @@ That other plan is revised on its own home, which has no copy of the mask. The r
 Nothing holds the old mask any more, and both of its copies are deleted. `wait --latest` never ends. In the control the revising node has a copy.
 
 **Cause.** `gone_of` in crates/core/src/node/inspect/kin.rs takes a released result for gone if it is not on this node.
-`restore_inputs` in crates/core/src/plan/revisions/drafting/following.rs now acts on that for other plans too, and does not ask whether the result can be made again.
+`restore_inputs` in crates/plan/src/plan/revisions/drafting/following.rs now acts on that for other plans too, and does not ask whether the result can be made again.
 
 **Fix.** [The change that caused it](follower-waits-for-released-result.md) is undone.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It has a dated one. The stored `Option` became an enum whose first two variants encode as before, so an old withdrawal is read with revision 0.
 
-**Tests.** `the_later_of_two_withdrawals_holds` in crates/core/tests/nodes/names/verdicts.rs, and `one_of_format_1_4_is_read` in crates/core/src/ledger/withdrawal.rs.
+**Tests.** `the_later_of_two_withdrawals_holds` in crates/core/tests/nodes/names/verdicts.rs, and `one_of_format_1_4_is_read` in crates/ledger/src/ledger/withdrawal.rs.
 
 **Cost.** A new variant in disk format 1.5 and wire version 5.

@@ -9,4 +9,4 @@ A tester that is a model found it on real nodes.
 **Fix.** A retry of 0.4.0 does not stand beside a cancel of 0.4.0 with a later date. Equal dates prove that the two were given apart, so the retry still wins then.
 The rule is applied when a cell is read. Joining the rows before converting them would not have mended stores that 0.5.0 has converted, which still hold both dates. A task that has been accepted since stays so.
 
-**Test.** `old_orders_keep_their_order` in crates/core/src/migrate/tasks.rs. Before the fix it asserted the opposite outcome for these orders.
+**Test.** `old_orders_keep_their_order` in crates/protocol/src/migrate/tasks.rs. Before the fix it asserted the opposite outcome for these orders.

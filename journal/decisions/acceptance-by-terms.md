@@ -1,7 +1,7 @@
 # Acceptance by terms
 
 The right to accept a result is held for a term, by starts, and moves when they restart or fall silent.
-The rules are in `crates/core/src/ledger/{terms,findings,voting}.rs`. All figures are simulated unless
+The rules are in `crates/ledger/src/ledger/{terms,findings,voting}.rs`. All figures are simulated unless
 they say otherwise.
 
 ## The problem

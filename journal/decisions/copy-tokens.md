@@ -2,7 +2,7 @@
 
 A rover must delete data to keep working, and must never delete one of the last two copies. It has to
 decide alone, on old news, while other rovers decide the same about the same pack. The rules are in
-`crates/core/src/ledger/copies.rs`.
+`crates/ledger/src/ledger/copies.rs`.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 A cut-off rover's tasks may be claimed only after its lease has ended, as that rover times it. Clocks
 drift, wall clocks get reset, processes pause, and a node can come back on an old disk without knowing.
-The rules are in `crates/core/src/ledger/clocks.rs`.
+The rules are in `crates/ledger/src/ledger/clocks.rs`.
 
 ## The choice
 

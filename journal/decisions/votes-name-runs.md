@@ -4,7 +4,7 @@
 panel that this entry describes. Votes still name runs. The files that it names are at 3942560.
 
 A result is accepted when a majority of the plan's witnesses vote for it. This entry records what a
-vote is, why that is safe, and where it stops. The rules are in `crates/core/src/ledger/voting.rs`
+vote is, why that is safe, and where it stops. The rules are in `crates/ledger/src/ledger/voting.rs`
 and `panel.rs`.
 
 ## The problem
