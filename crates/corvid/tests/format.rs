@@ -510,17 +510,39 @@ async fn write_used(program: &str, kept: &Path) {
     keep_stores(fleet.nodes(), kept).await;
 }
 
-#[tokio::test]
-async fn a_used_fleet_of_release_0_5_0_keeps_its_orders_revisions_pins_seals_and_released_names() {
-    let (kept, writer) = kept("1.6-used");
+/// A stopped fleet with the stores that [`write_used`] left, and where those are kept.
+async fn used_fleet(dir: &Path, version: &str) -> (LocalFleet, PathBuf) {
+    let (kept, writer) = kept(&format!("{version}-used"));
     if let Some(program) = writer {
         write_used(&program, &kept).await;
     }
-    let dir = tempfile::tempdir().unwrap();
-    let fleet = start(dir.path(), PROGRAM, "lander", 100.0).await;
+    let fleet = start(dir, PROGRAM, "lander", 100.0).await;
     fleet.kill_all();
+    restore_stores(fleet.nodes(), &kept);
+    (fleet, kept)
+}
+
+#[tokio::test]
+async fn a_used_fleet_of_release_0_6_0_keeps_its_orders_revisions_pins_seals_and_released_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, _) = used_fleet(dir.path(), "1.7").await;
+    // The second start reads what the first wrote.
+    for _ in 0..2 {
+        fleet.kill_all();
+        for node in fleet.nodes() {
+            node.start().await.unwrap();
+        }
+    }
+    let home = &fleet.nodes()[0].client().await.unwrap();
+    assert!(comes_true(async || seal(home, "old/").await == Some(3)).await);
+    assert_as_used(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_used_fleet_of_release_0_5_0_keeps_its_orders_revisions_pins_seals_and_released_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, kept) = used_fleet(dir.path(), "1.6").await;
     let nodes = fleet.nodes();
-    restore_stores(nodes, &kept);
     let keys = nodes[0].dir().join(&nodes[0].settings().keys);
     std::fs::remove_file(keys.join("sent.anchor")).unwrap();
     // That release writes the same entries to all three files.
@@ -540,7 +562,14 @@ async fn a_used_fleet_of_release_0_5_0_keeps_its_orders_revisions_pins_seals_and
     let home = &nodes[0].client().await.unwrap();
     let is_sealed = comes_true(async || seal(home, "old/").await == Some(3)).await;
     assert!(is_sealed, "an upgrade is no loss, so no absent node is waited for");
-    let last = &nodes[3].start().await.unwrap();
+    nodes[3].start().await.unwrap();
+    assert_as_used(&fleet).await;
+}
+
+/// Finishes the plans of [`write_used`], and checks all that it left.
+async fn assert_as_used(fleet: &LocalFleet) {
+    let nodes = fleet.nodes();
+    let (home, last) = (&nodes[0].client().await.unwrap(), &nodes[3].client().await.unwrap());
     put_frames(home, 3..=8).await;
     for client in [home, last] {
         await_counts(client, "open", |counts| (counts.accepted, counts.cancelled) == (4, 4)).await;
