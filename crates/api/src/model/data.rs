@@ -105,6 +105,10 @@ impl GetQuery {
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
     pub names: Vec<String>,
+    /// Read this node's runs even if a second has yet to confirm them, or if another was accepted and
+    /// the two have yet to be compared.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub provisional: bool,
     /// Read them even if they are withdrawn.
     #[serde(default)]
     pub withdrawn: bool,

@@ -1,5 +1,7 @@
 //! Tasks that cannot finish, and results that are not to be believed yet, as a planner sees them.
 
+use corvid_api::{Code, ReadOutcome, ReadRequest};
+
 use crate::support::Basin;
 
 #[test]
@@ -101,4 +103,21 @@ fn the_first_run_of_a_verify_task_is_read_only_on_request() {
     basin.run("r1", "get mesh --timeout 0s").exits(3).says("no second run has confirmed");
     basin.fleet.rejoin("r1");
     assert_eq!(basin.run("r1", "get mesh --timeout 60s").exits(0).out, "frame");
+}
+
+#[test]
+fn a_batch_serves_an_unconfirmed_run_only_on_request() {
+    let basin = Basin::of(3);
+    basin.until("r1", "nodes --json", |ran| ran.code == 0);
+    basin.isolate("r1");
+    basin.put("r1", "raw/1", "frame");
+    basin.submit("r1", "sol", &[("mesh", "copy", "inputs = ['raw/1']\nverify = true")]).exits(0);
+    basin.run("r1", "get mesh --provisional --timeout 60s").exits(0);
+    let client = basin.runtime.block_on(basin.fleet.node("r1").client()).unwrap();
+    let request = ReadRequest { names: vec!["mesh".into()], ..Default::default() };
+    let (outcome, _) = basin.runtime.block_on(client.read_batch(&request)).unwrap().remove(0);
+    let is_refused = matches!(&outcome, ReadOutcome::Refused(it) if it.code == Code::NotHere);
+    assert!(is_refused, "{outcome:?}");
+    basin.run("r1", "get --plan sol -o out --provisional").exits(0);
+    assert_eq!(basin.read("out/mesh.provisional"), "frame");
 }

@@ -95,7 +95,7 @@ fn choose(
 ) -> (Option<String>, Option<String>) {
     let refusal = |name: &str| {
         let query = GetQuery { stale: true, ..GetQuery::named(name) };
-        read::admit(node, &query, false).err().map(|refused| refused.0.code)
+        read::admit(node, &query).err().map(|refused| refused.0.code)
     };
     // A reader of a withdrawn or flagged result must be told so, and not be given an older one.
     if refusal(name) != Some(Code::NotHere) {

@@ -54,7 +54,7 @@ pub async fn get(
     let handle = api.handle.clone();
     let opened = api.inspect(move |node| {
         note_read(&handle, node, &query.name);
-        let (content, extent) = admit(node, &query, query.provisional || query.hash.is_some())?;
+        let (content, extent) = admit(node, &query)?;
         let is_revised = node.producer(&query.name).is_some()
             && node.latest(&query.name).ok() != Some(query.name);
         Ok::<_, Refused>((content, is_revised, Box::pin(handle.read(extent)?)))
@@ -82,8 +82,8 @@ pub async fn get(
 
 /// Read many small datasets that are on this node
 ///
-/// The answer is frames whose headers are `ReadOutcome`s, in the order of the names. A dataset
-/// that does not fit in the batch is refused as `too_large`.
+/// The answer is frames whose headers are `ReadOutcome`s, in the order of the names. Each is served
+/// or refused as a read of it alone would be. One that does not fit in the batch is refused as `too_large`.
 #[utoipa::path(
     post, path = "/v1/data/read", request_body = ReadRequest,
     responses((status = 200, body = inline(Binary), content_type = "application/vnd.corvid.frames")),
@@ -97,15 +97,15 @@ pub async fn read_batch(
     // While slow readers hold the memory, batches are small, and the rest is read as streams.
     let share = api.turns.answers.try_take(limits::BATCH_BYTES);
     let room = if share.is_some() { limits::BATCH_BYTES } else { UNCOUNTED_BYTES };
-    let ReadRequest { names, withdrawn, stale } = request;
+    let ReadRequest { names, provisional, withdrawn, stale } = request;
     let (mut opened, mut room) = (Vec::new(), room as u64);
     for names in names.chunks(ROWS_A_TURN).map(<[_]>::to_vec) {
         let handle = api.handle.clone();
         let turn = api.inspect(move |node| {
             let open = |name: String| {
-                let query = GetQuery { withdrawn, stale, ..GetQuery::named(name) };
+                let query = GetQuery { provisional, withdrawn, stale, ..GetQuery::named(name) };
                 let note_read = || note_read(&handle, node, &query.name);
-                let (content, extent) = admit(node, &query, true).inspect_err(|_| note_read())?;
+                let (content, extent) = admit(node, &query).inspect_err(|_| note_read())?;
                 let too_large =
                     || refuse(Code::TooLarge, format!("{} does not fit in this batch", query.name));
                 room = room.checked_sub(content.size).ok_or_else(too_large)?;
@@ -144,12 +144,8 @@ fn note_read(handle: &Handle, node: &Inspector, name: &str) {
     }
 }
 
-/// Decides whether this reader may have the dataset.
-pub fn admit(
-    node: &Inspector,
-    query: &GetQuery,
-    takes_unconfirmed: bool,
-) -> Result<(Content, Extent)> {
+/// Decides whether this reader may have the dataset. Every way of reading goes by this.
+pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
     let chosen = choose(node, &query.name, query.hash.as_deref()).or_else(|refused| {
         let may_settle = query.provisional && query.hash.is_none();
         may_settle.then(|| node.choose_provisional(&query.name).ok()).flatten().ok_or(refused)
@@ -166,7 +162,7 @@ pub fn admit(
         return Err(refuse(Code::Withdrawn, format!("{} {phrase}", query.name)));
     }
     let is_unconfirmed = dataset.item.lineage().is_some_and(|made| node.is_unconfirmed(made));
-    if is_unconfirmed && !takes_unconfirmed {
+    if is_unconfirmed && !query.provisional && query.hash.is_none() {
         let name = &query.name;
         let message = format!(
             "{name} has a result that no second run has confirmed; `--provisional` reads it"

@@ -120,7 +120,7 @@ fn note(stage: &Stage, node: NodeId, host_ns: u64, result: &Announced, read: Has
 /// The hash of the bytes that the node serves for each result, if it serves any.
 async fn read_back(client: &Client, results: &[Announced]) -> Vec<Option<Hash>> {
     let names = results.iter().map(|result| result.name.clone()).collect();
-    let request = ReadRequest { names, withdrawn: true, stale: true };
+    let request = ReadRequest { names, provisional: false, withdrawn: true, stale: true };
     let mut answers = client.read_batch(&request).await.unwrap_or_default().into_iter();
     let mut hashes = Vec::new();
     for result in results {

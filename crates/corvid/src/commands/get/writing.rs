@@ -72,10 +72,12 @@ pub(super) struct Writer<'a> {
 impl Writer<'_> {
     /// Returns the names that are not on the node.
     pub(super) async fn write(&mut self, mut names: Vec<String>) -> anyhow::Result<Vec<String>> {
-        let (withdrawn, stale) = (self.args.withdrawn, self.args.freshness.stale);
+        let Args { provisional, withdrawn, .. } = *self.args;
+        let stale = self.args.freshness.stale;
         let mut absent = Vec::new();
         while !names.is_empty() {
-            let request = ReadRequest { names: std::mem::take(&mut names), withdrawn, stale };
+            let request =
+                ReadRequest { names: std::mem::take(&mut names), provisional, withdrawn, stale };
             let outcomes = self.client.read_batch(&request).await?;
             let batched: u64 = outcomes.iter().map(|(_, bytes)| bytes.len() as u64).sum();
             let mut streamed = 0;
