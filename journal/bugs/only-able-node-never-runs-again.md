@@ -6,8 +6,12 @@
 
 **Cause.** `SOLE_HOST` was set by the task's needs alone.
 
-**Fix.** A host does not count if it lacks the program by its last word, or if its `storage` is below the size of the inputs. The question is also asked at each review of dead ends.
+**First fix.** A host did not count if it lacked the program by its last word, or if its `storage` was below the size of the inputs.
+Such news [can be outdated](old-fleet-file-lets-one-node-outvote.md), and one node then outvoted itself.
 
-**Test.** `a_node_settles_its_own_runs_if_no_other_has_the_program` in crates/core/tests/nodes/unsure.rs. The script's `--large` covers the disk.
+**Fix.** The same judgement now ends the wait, and accepts nothing. Until the deadline another node may still get the program. After it, the witnesses give up on the task.
+They take the maker's word, since it alone may know the size of the inputs.
 
-**Cost.** A node may settle its runs while another has yet to get the program. A host whose disk is large enough, but too full, is still waited for.
+**Test.** `runs_that_differ_fail_at_the_deadline_if_no_other_node_has_the_program` in crates/core/tests/nodes/unsure.rs. The script's `--large` covers the disk.
+
+**What it leaves.** A host whose disk is large enough, but too full, is still waited for.

@@ -6,10 +6,9 @@
 
 **Cause.** `rests_on_dispute` took any open, flagged ancestor to mean that no second run would come.
 
-**Fix.** The ancestor must also be at a dead end.
+**First fix.** The ancestor also had to be at a dead end. That event was still of an unconfirmed result, for which the manual has no exception.
 
-**Test.** `an_unconfirmed_result_is_not_announced_while_a_mismatch_in_its_input_can_be_settled` in crates/core/tests/nodes/unsure.rs.
+**Fix.** The exception is deleted. No reader loses by it: a plain read of such a result was refused anyway, and the ancestor's `flagged` event tells of the cause.
 
-**Cost.** The event comes later for a result whose input does end disputed.
-
-**What it leaves.** That event is still of an unconfirmed result, for which the manual has no exception. `a_lone_result_on_a_disputed_input_is_announced` requires it.
+**Tests.** `an_unconfirmed_result_is_not_announced_while_a_mismatch_in_its_input_can_be_settled` in crates/core/tests/nodes/unsure.rs, and
+`a_lone_result_on_a_disputed_input_is_not_announced` in crates/sim/tests/sim/stalls.rs. The swarm no longer demands the event.

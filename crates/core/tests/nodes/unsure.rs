@@ -30,6 +30,10 @@ fn run(bench: &mut Bench, is_cut: bool) -> usize {
     (0..NODES).find(|&node| bench.finish(node, is_cut)).unwrap()
 }
 
+fn stage(bench: &Bench, task: TaskId) -> Stage {
+    bench.hosts[0].node.inspect(bench.now).task(task).unwrap().stage
+}
+
 fn is_accepted_whole(bench: &mut Bench, task: TaskId) -> bool {
     bench.run_until(|bench| bench.finals.contains(&task)) && !bench.accepted[&task].wrong
 }
@@ -161,8 +165,7 @@ fn a_node_never_outvotes_a_sure_run_of_its_own() {
     let (mut bench, task) = after_one_unsure_run(false);
     run(&mut bench, true);
     bench.slow_jobs = false;
-    let stage = |bench: &Bench| bench.hosts[0].node.inspect(bench.now).task(task).unwrap().stage;
-    assert!(bench.run_until(|bench| stage(bench).is_stopped()));
+    assert!(bench.run_until(|bench| stage(bench, task).is_stopped()));
 }
 
 #[test]
@@ -283,7 +286,7 @@ fn a_node_settles_its_own_runs_once_the_only_other_host_is_retired() {
 }
 
 #[test]
-fn a_node_settles_its_own_runs_if_no_other_has_the_program() {
+fn runs_that_differ_fail_at_the_deadline_if_no_other_node_has_the_program() {
     let (mut bench, task) = waiting(None);
     Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().absent = true;
     (0..5).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
@@ -291,7 +294,24 @@ fn a_node_settles_its_own_runs_if_no_other_has_the_program() {
     bench.put(5, "raw/go", "go");
     run(&mut bench, true);
     bench.slow_jobs = false;
-    assert!(is_accepted_whole(&mut bench, task));
+    assert!(bench.run_until(|it| stage(it, task) == Stage::Failed));
+    assert_eq!(bench.runs.len(), 2);
+}
+
+#[test]
+fn and_at_once_if_their_kind_allows_no_other() {
+    let (mut bench, task) = waiting(None);
+    for node in 0..NODES {
+        let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
+        kind.needs.nodes = Some(vec![NodeId(5)]);
+        bench.restart(node, bench.hosts[node].disk.clone());
+    }
+    bench.link_all();
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|it| stage(it, task) == Stage::Failed));
+    assert!(bench.runs.len() == 2 && bench.now < HOUR);
 }
 
 #[test]
@@ -304,6 +324,21 @@ fn a_bystander_with_an_old_fleet_file_lets_no_node_settle_its_own_runs() {
     bench.put(5, "raw/go", "go");
     assert_eq!([false, true].map(|is_cut| run(&mut bench, is_cut)), [5; 2]);
     bench.link(4, 5);
+    assert!(!bench.run_until(|it| !it.hosts[5].jobs.is_empty()), "it makes a third run");
+    bench.link_all();
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn nor_does_an_old_fleet_file_on_the_node_itself() {
+    let (mut bench, task) = waiting(None);
+    let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
+    kind.needs.nodes = Some(vec![NodeId(5)]);
+    bench.restart(5, bench.hosts[5].disk.clone());
+    (0..5).for_each(|node| bench.cut(node, 5));
+    bench.put(5, "raw/go", "go");
+    assert_eq!([false, true].map(|is_cut| run(&mut bench, is_cut)), [5; 2]);
     assert!(!bench.run_until(|it| !it.hosts[5].jobs.is_empty()), "it makes a third run");
     bench.link_all();
     bench.slow_jobs = false;

@@ -383,8 +383,10 @@ fn holds_only_unconfirmed(node: &Node, name: &str, verify: bool) -> bool {
     };
     match view.choose(name, None) {
         Ok(chosen) => is_unconfirmed(&chosen),
-        // Its runs differ, and none of those here has an equal yet.
-        Err(Unreadable::Ambiguous) => !live.is_empty() && live.iter().all(is_unconfirmed),
+        // Its runs differ, or those of an input do, and none of those here has an equal yet.
+        Err(Unreadable::Ambiguous | Unreadable::BuiltOnFlagged) => {
+            !live.is_empty() && live.iter().all(is_unconfirmed)
+        }
         Err(_) => false,
     }
 }

@@ -146,7 +146,7 @@ fn the_two_sides_of_a_letter_link_settle_on_one_term() {
 }
 
 #[test]
-fn a_lone_result_on_a_disputed_input_is_announced() {
+fn a_lone_result_on_a_disputed_input_is_not_announced() {
     let keys =
         "kind = 'work'\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '1h'\nverify = true";
     let tasks = format!(
@@ -171,6 +171,7 @@ fn a_lone_result_on_a_disputed_input_is_announced() {
     world.run_for(HOUR).unwrap();
     let read = world.node(addressee).unwrap().inspect(0).choose("b", None).err();
     assert!(matches!(read, Some(Unreadable::BuiltOnFlagged)), "{read:?}");
+    assert!(!world.audit().was_delivered("b", addressee), "no second run has confirmed it");
     check_progress(&world, &group, false).unwrap();
 }
 

@@ -28,8 +28,6 @@ pub struct Acceptance {
     watch: Watch,
     /// The results that are for this node, and of whose arrival it has yet to tell.
     undelivered: BTreeSet<TaskId>,
-    /// Some task was flagged while it was open. Until then, no result's ancestors need be searched for one.
-    knows_of_dispute: bool,
     /// Questions about fingerprints, and answers, that are posted together at the end of the step.
     unposted: BTreeSet<(TaskId, Post)>,
     doubts: Doubts,

@@ -6,7 +6,7 @@
 //! a fingerprint of what they delete, so some node always does. A result that is sent on request has no
 //! home to look after it, so every node that has it does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -314,37 +314,13 @@ impl AcceptanceMut<'_> {
         let verify = || self.plans[&task.plan].plan.block(task.index).verify;
         let is_unconfirmed = (self.cx.ledger.task(task).zip(item.lineage()))
             .is_some_and(|(cell, made)| cell.awaits_second_run(made.run, verify()));
-        if can_be_read
-            && self.acceptance.undelivered.contains(&task)
-            && (!is_unconfirmed || item.lineage().is_some_and(|it| self.rests_on_dispute(it)))
-        {
-            self.acceptance.undelivered.remove(&task);
+        if can_be_read && !is_unconfirmed && self.acceptance.undelivered.remove(&task) {
             self.storage.announce(self.cx, place, Notice::Delivered { task, hash });
         }
         if can_be_read && is_accepted {
             self.storage.announce(self.cx, place, Notice::Final { task, hash });
         }
         can_be_read && is_accepted
-    }
-
-    /// Whether it was built, at any depth, on a flagged task that cannot finish. Its second run may then never come.
-    fn rests_on_dispute(&self, made: &Lineage) -> bool {
-        let mut left = Vec::from_iter(made.provisional.iter().map(|it| it.task));
-        let mut seen = BTreeSet::new();
-        while let Some(task) = left.pop().filter(|_| self.acceptance.knows_of_dispute) {
-            if self.cx.is_closed(task) || !seen.insert(task) {
-                continue;
-            } else if self.lookup().is_flagged(task) && self.is_at_dead_end(task) {
-                return true;
-            }
-            for input in self.plans.plan_of(task).iter().flat_map(|it| it.plan.inputs(task.index)) {
-                match self.plans.own_producer(task.plan, &input) {
-                    Some(own) => left.push(own),
-                    None => left.extend(self.plans.producers(&input)),
-                }
-            }
-        }
-        false
     }
 
     pub fn twins_changed(&mut self, batch: BatchId, other: PlanId) {
@@ -437,9 +413,7 @@ impl AcceptanceMut<'_> {
         let (mut accepted, mut refused): (SmallVec<[_; 2]>, Vec<_>) = Default::default();
         let (mut made_before, mut rivals) = (Vec::new(), Vec::new());
         let is_earlier = |run: &RunId| run.start.node == self.cx.me && run.start != self.cx.start;
-        let mut has_dispute = false;
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
-            has_dispute |= cell.flagged() && !cell.closed;
             if cell.accepted.iter().any(is_earlier) && self.cx.has_recovered() {
                 made_before.push(tasks.clone());
             }
@@ -471,12 +445,6 @@ impl AcceptanceMut<'_> {
         }
         for tasks in accepted {
             self.wake_watchers(plan, tasks);
-        }
-        self.acceptance.knows_of_dispute |= has_dispute;
-        if has_dispute {
-            for task in self.acceptance.undelivered.clone() {
-                self.wake_watchers(task.plan, task.alone());
-            }
         }
         for index in made_before.into_iter().flatten() {
             self.ask_for_own_delivery(TaskId { plan, index });

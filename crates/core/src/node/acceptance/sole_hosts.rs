@@ -1,4 +1,7 @@
-//! Letting a node settle a difference between its own runs, if no other node can run the task.
+//! Tasks whose runs differ, and that no other node can run to be their *arbiter*.
+//!
+//! A node may settle that by itself only if the plan names no other host. What else rules a host
+//! out, a fleet file or the lack of a program, may be outdated here, so the task then fails.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,28 +10,28 @@ use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
-use crate::node::plans::Known;
+use crate::node::plans::{Known, due};
 
 impl AcceptanceMut<'_> {
-    /// The mark is for good. So it is left to the run's node and the plan's minters, since a
-    /// bystander's fleet file may be older than the plan.
     pub(super) fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let (me, mut marks) = (self.cx.me, Vec::new());
+        let mut marks = Vec::new();
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let Some(run) = cell.run_without_arbiter() else { continue };
             let Some(known) = self.plans.get(&plan) else { return };
-            if run.start.node == me || known.minters().any(|it| it == me) {
-                let tasks = tasks.map(|index| TaskId { plan, index });
-                let tied = tasks.filter(|&task| self.is_sole_host(run.start.node, known, task));
-                marks.extend(tied.map(|task| (task, run)));
+            for (tasks, block) in known.plan.by_block(tasks) {
+                let left =
+                    block.demand(&self.cx.fleet).named().filter(|&it| !self.cx.is_retired(it));
+                if left.eq([run.start.node]) {
+                    marks.push((tasks, run));
+                }
             }
         }
-        for (task, run) in marks {
-            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::SOLE_HOST));
+        for (tasks, run) in marks {
+            self.cx.ledger.add_to_tasks(plan, tasks, TaskCell::run(run, 0, Marks::SOLE_HOST));
         }
     }
 
-    /// Hosts drop out with no change of a task.
+    /// Hosts are retired with no change of a task.
     pub(super) fn review_sole_hosts(&mut self) {
         let mut open = Vec::new();
         for (plan, known) in self.plans.open_in_turn(self.cx.mission_time()) {
@@ -42,8 +45,30 @@ impl AcceptanceMut<'_> {
         }
     }
 
+    /// Whether the deadline of these tasks of one block has passed, and still no other node can run them.
+    pub(super) fn has_missed_arbiter(
+        &self,
+        known: &Known,
+        plan: PlanId,
+        mut tasks: Range<u32>,
+        cell: &TaskCell,
+    ) -> bool {
+        let Some(maker) = cell.run_without_arbiter().map(|run| run.start.node) else {
+            return false;
+        };
+        // The maker may be the only node that knows the size of the inputs.
+        let is_alone = |index| {
+            cell.has_word_of(maker) || self.is_only_able(maker, known, TaskId { plan, index })
+        };
+        due(&known.header, known.plan.block(tasks.start), Some(cell)) < self.cx.mission_time()
+            && cell
+                .results()
+                .all(|run| run.marks.has(Marks::SAVED) && run.marks.has(Marks::GROUNDED))
+            && tasks.all(is_alone)
+    }
+
     /// Whether every other host lacks the program, by its last word, or a disk that holds the inputs.
-    fn is_sole_host(&self, node: NodeId, known: &Known, task: TaskId) -> bool {
+    fn is_only_able(&self, node: NodeId, known: &Known, task: TaskId) -> bool {
         let (fleet, block) = (&self.cx.fleet, known.plan.block(task.index));
         let sizes: BTreeMap<_, _> = (known.real_inputs(task.index))
             .filter_map(|(name, _)| self.lookup().input_copy(task.plan, &name).ok())

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use super::backing::Backing;
-use crate::ids::{PlanId, TaskId};
+use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
 use crate::ledger::findings::Findings;
 use crate::ledger::task::{Motion, TaskCell, is_result};
@@ -77,17 +77,6 @@ impl AcceptanceMut<'_> {
             self.vote_and_count(plan, tasks, true);
         }
         self.review_contests(rivals);
-    }
-
-    /// Whether the task seems unable to finish.
-    pub(super) fn is_at_dead_end(&self, task: TaskId) -> bool {
-        let block = self.plans.plan_of(task).map(|known| known.plan.block(task.index));
-        let terms = self.cx.ledger.terms_of(task.plan);
-        let mut case = Case { block, base: None };
-        if let Some(base) = terms.and_then(|terms| terms.base.as_ref()) {
-            case.base = Some((base, task));
-        }
-        self.cx.ledger.task(task).is_some_and(|cell| self.chances().dead_end(case, cell).is_some())
     }
 
     fn chances(&self) -> Chances {
@@ -164,7 +153,8 @@ impl AcceptanceMut<'_> {
                         let cause =
                             (thorough || has_gone_ill(cell)).then(|| chances.dead_end(case, cell));
                         match cause.flatten() {
-                            None | Some(DeadEnd::Cancelled) => false,
+                            None => self.has_missed_arbiter(known, plan, tasks.clone(), cell),
+                            Some(DeadEnd::Cancelled) => false,
                             Some(DeadEnd::Version | DeadEnd::Hosts) => {
                                 known.may_judge_by_fleet_file(self.cx, cell)
                             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::fleet::Fleet;
-use crate::ids::{NodeId, TaskId};
+use crate::ids::{NodeId, RunId, TaskId};
 use crate::ledger::findings::Finding;
 use crate::ledger::runs::Lattice;
 use crate::ledger::task::{Cause, Marks, Phase, Run, TaskCell};
@@ -248,8 +248,11 @@ impl Chances {
         let mut runners = self.fleet.ids().filter(|&id| self.fleet.node(id).slots > 0).peekable();
         // A fleet with no slots at all is waiting for more nodes.
         runners.peek()?;
-        // A node that turns out to be the only host will mark its run so.
-        let mark = cell.run_without_arbiter().map(|run| TaskCell::run(run, 0, Marks::SOLE_HOST));
+        // The run of the only host that its plan names will be marked so.
+        let is_sole =
+            |run: &RunId| demand.is_none_or(|it| it.named().filter(is_left).eq([run.start.node]));
+        let sole = cell.run_without_arbiter().filter(is_sole);
+        let mark = sole.map(|run| TaskCell::run(run, 0, Marks::SOLE_HOST));
         let marked = after(cell, mark);
         let may_settle = |node| {
             !cell.has_had_say(node, verify)
