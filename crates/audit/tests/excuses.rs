@@ -4,7 +4,7 @@ mod support;
 
 use corvid_audit::evidence::{Evidence, Run};
 use corvid_audit::report::Violations;
-use corvid_core::ids::{Hash, NodeId, PackId};
+use corvid_core::ids::{Hash, NodeId, PackId, PlanId, TaskId};
 use corvid_core::io::Notice;
 use corvid_core::pack::{Manifest, Origin, SharedManifest};
 use corvid_core::time::{HOUR, MINUTE};
@@ -256,4 +256,41 @@ fn a_gather_may_lack_only_an_input_whose_one_copy_rotted() {
     assert_eq!(broken(&[2], &rot), 0);
     assert_eq!(broken(&[2], &rot[..1]), 1, "the rot spared it");
     assert_eq!(broken(&[2, 1], &rot), 1, "another disk had it");
+}
+
+/// The second rover runs `new/t` and perhaps stores its result, before the audit is shown that plan.
+fn after_an_early_run(bytes: &str, is_stored: bool, then: Vec<Entry>) -> Violations {
+    let task = TaskId { plan: PlanId([8; 8]), index: 0 };
+    let other = scenario_of(&Setting { blocks: "", nodes: "", task: "name = 'new/t'" });
+    let plan = other.submissions[0].plan.to_bytes();
+    let mut result = Manifest::clone(&named_result(1, "new/t", bytes));
+    let Origin::Result(lineage) = &mut result.items[0].origin else { unreachable!() };
+    lineage.task = task;
+    let hash = Hash::of(bytes.as_bytes());
+    let run = Run { name: "new/t".into(), began: 0, output: Some(hash) };
+    let story = [
+        (1, 1, Evidence::Ran(run)),
+        (if is_stored { 2 } else { 4 }, 1, Evidence::Stored(result.into())),
+        (3, 1, Evidence::Derived { plan: task.plan, bytes: plan, heard: Default::default() }),
+        told(MINUTE, 1, Notice::Final { task, hash }),
+    ];
+    play("[]", story.into_iter().chain(then))
+}
+
+#[test]
+fn a_fault_explains_a_run_that_ended_before_its_plan_was_shown_only_on_its_own_node_and_time() {
+    let broken = |at, node| {
+        let fault = (at, node, Evidence::WrongResults { lasting: MINUTE });
+        after_an_early_run("wrong", false, vec![fault]).wrong_answer
+    };
+    assert_eq!([broken(0, 1), broken(0, 2), broken(2, 1)], [0, 1, 1]);
+}
+
+#[test]
+fn the_result_of_such_a_run_is_readable_only_until_it_is_deleted() {
+    for is_stored in [false, true] {
+        let dropped = (5, 1, Evidence::Dropped(named_result(1, "new/t", "new/t").id));
+        assert_eq!(after_an_early_run("new/t", is_stored, Vec::new()), CLEAN);
+        assert_eq!(after_an_early_run("new/t", is_stored, vec![dropped]).accepted, 1);
+    }
 }

@@ -27,10 +27,7 @@ pub struct Setting<'a> {
     pub task: &'a str,
 }
 
-pub fn audit_of(
-    Setting { blocks, nodes, task }: &Setting,
-    entries: impl IntoIterator<Item = Entry>,
-) -> Report {
+pub fn scenario_of(Setting { blocks, nodes, task }: &Setting) -> Scenario {
     let scenario = format!(
         "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '1d'\n\
          [[submit]]\nat = '0s'\nnode = 'rover-1'\nplan = 'plan.toml'\n{blocks}"
@@ -43,13 +40,17 @@ pub fn audit_of(
         "name = 'p'\n[[tasks]]\n{task}\nkind = 'work'\nruntime = '10m'\n\
          output_size = '1 kB'\ndeadline = '1h'"
     );
-    let scenario = Scenario::from_files(&[
+    Scenario::from_files(&[
         ("scenario.toml", &*scenario),
         ("fleet.toml", &fleet),
         ("contacts.csv", "start,end,a,b,rate\n"),
         ("plan.toml", &plan),
     ])
-    .unwrap();
+    .unwrap()
+}
+
+pub fn audit_of(setting: &Setting, entries: impl IntoIterator<Item = Entry>) -> Report {
+    let scenario = scenario_of(setting);
     let answer = Box::new(|Question { name, inputs, .. }: Question<'_>| {
         Some(Hash::of(format!("{name}{}", "+".repeat(inputs.len())).as_bytes()))
     });
