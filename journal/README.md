@@ -110,6 +110,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The outlook](decisions/outlook.md)
 - [The output's name](decisions/the-outputs-name.md)
 - [The simulator and the swarm](decisions/swarm.md)
+- [The state machine is four crates](decisions/four-crates.md)
 - [The swarm draws every command, and judges deletions from its own record](decisions/swarm-sees-deletions.md)
 - [Three carriers, and the emulator's datagrams](decisions/letters-carriers.md)
 - [Tiny tasks](decisions/tiny-tasks.md)
