@@ -91,7 +91,7 @@ impl Node {
             let known = &self.plans[&id].plan;
             let chain =
                 known.def().repeat().and_then(|it| self.plans.standing().chain(it.standing));
-            let current = chain.map_or(id, |chain| chain.current(self.cx.mission_time()));
+            let current = chain.map_or(id, |chain| self.plans.current_repeat(&self.cx, chain));
             let warnings = Vec::from_iter((programs(known) != programs(&plan)).then(|| {
                 "the plan was submitted with other versions of its programs; to run it with this \
                  node's, submit the file with `--revises`"
@@ -103,6 +103,8 @@ impl Node {
             self.settle();
             return Ok(Reply::Submitted { plan: id, tasks, known_before: true, warnings });
         }
+        let plan = self.plans.brought_up_to_date(&self.cx, plan, None);
+        let bytes = if plan.def().renewal().is_some() { plan.to_bytes() } else { bytes };
         let Choice { witnesses, warnings } = self.weigh(&plan, &apart)?;
 
         let id = PlanId::of(plan.content_hash(), &witnesses);
@@ -221,7 +223,8 @@ impl Node {
 
     fn warn_of_replaced(&self, plan: &Plan) -> Option<String> {
         let node = self.inspect(self.cx.now);
-        sampled_inputs(plan).find_map(|input| {
+        // Repeats read the latest by themselves.
+        sampled_inputs(plan).filter(|_| plan.def().repeat().is_none()).find_map(|input| {
             let latest = node.latest(&input).ok().filter(|latest| *latest != input)?;
             Some(format!(
                 "the input {input} has been revised as {latest}; to read the latest of every input, \

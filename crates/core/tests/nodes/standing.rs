@@ -1,5 +1,6 @@
 //! What the repeats that a standing plan has yet to make hold back from a release.
 
+mod renewals;
 mod rivals;
 mod rollouts;
 

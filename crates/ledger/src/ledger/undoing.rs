@@ -17,6 +17,9 @@ const REPLACER: StartId = StartId { node: NodeId(u16::MAX), nonce: [0; 6] };
 const OUTVOTER: StartId = StartId { nonce: [1; 6], ..REPLACER };
 const OUTVOTING: OrderId = OrderId { start: OUTVOTER, number: 1 };
 
+/// The same for a repeat that gives way to a later round. It is undone if that comes too late.
+const SUPERSEDING: OrderId = OrderId { start: StartId { nonce: [2; 6], ..REPLACER }, number: 1 };
+
 /// One order. A later one of the same start has a higher number, and none has 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OrderId {
@@ -164,8 +167,21 @@ impl Stops {
 
     /// What ends an outvoting for good, if one stands.
     pub fn reinstatement(&self) -> Option<Self> {
-        let stands = self.cancels.standing().any(|it| it == OUTVOTING);
-        stands.then(|| Self { cancels: Tallies::undone([OUTVOTING]), ..Self::default() })
+        self.ending(OUTVOTING)
+    }
+
+    pub fn superseding() -> Self {
+        Self::cancel(SUPERSEDING, [])
+    }
+
+    /// The same for a superseding.
+    pub fn resumption(&self) -> Option<Self> {
+        self.ending(SUPERSEDING)
+    }
+
+    fn ending(&self, cancel: OrderId) -> Option<Self> {
+        let stands = self.cancels.standing().any(|it| it == cancel);
+        stands.then(|| Self { cancels: Tallies::undone([cancel]), ..Self::default() })
     }
 
     /// Whether the task is replaced, or its plan outvoted.

@@ -153,8 +153,7 @@ fn marks(plan: &Plan) -> Option<(Vec<String>, Vec<String>)> {
         let inputs = tasks.clone().flat_map(|task| table.inputs(task));
         [inputs.collect(), tasks.map(|task| table.name(task)).collect()]
     } else {
-        let blocks = plan.templates.iter();
-        let inputs = blocks.clone().flat_map(|block| &block.inputs).map(|(_, input)| input);
+        let (blocks, inputs) = (plan.templates.iter(), plan.input_templates());
         outlines = [inputs.map(outline).collect(), blocks.map(|b| outline(&b.name)).collect()];
         outlines.each_ref().map(|outlines| outlines.iter().map(String::as_str).collect())
     };

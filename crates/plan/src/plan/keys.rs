@@ -18,10 +18,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Edition, Editions, Gate, MAX_OUTPUTS, MAX_PLAN_BYTES, Output, PlanError, Rating, Repeat,
-    Revision,
+    Edition, Editions, Gate, MAX_OUTPUTS, MAX_PLAN_BYTES, Output, PlanError, Rating, Renewal,
+    Repeat, Revision,
 };
-use crate::ids::NodeId;
+use crate::ids::{NodeId, PlanId};
 use crate::packed;
 use crate::time::Millis;
 
@@ -40,6 +40,9 @@ pub enum PlanKey {
     Named(Vec<[u32; 2]>),
     /// The same for the inputs of a redo whose tag no planner wrote. An edition takes both from its plan.
     Tagged(Vec<[u32; 2]>),
+    Renewal(Renewal),
+    /// The plan of which it is a redo. A redo from before disk format 1.8 does not say.
+    Redo(PlanId),
 }
 
 /// A key of one `[[tasks]]` block.

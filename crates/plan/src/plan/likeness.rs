@@ -4,7 +4,7 @@ use super::{BlockDef, Plan, PlanKey, Repeat};
 use crate::fleet::Fleet;
 
 impl Plan {
-    /// Whether both have the same tasks, if not the same indices or versions. Tools that save a plan may
+    /// Whether both have the same tasks, if not the same indices, versions or substitutes. Tools that save a plan may
     /// reorder the keys of `each`, and the versions are those of the node that took the file.
     pub fn is_same_file(&self, other: &Self, fleet: &Fleet) -> bool {
         let as_written = |plan: &Self| {
@@ -13,6 +13,7 @@ impl Plan {
                 block.each.sort_by(|a, b| a.0.cmp(&b.0));
                 block.kind_version.clear();
             }
+            def.keys.retain(|key| !matches!(key, PlanKey::Renewal(_) | PlanKey::Redo(_)));
             if let Some(repeat) = def.repeat().cloned() {
                 def.keys.remove(&PlanKey::Repeat(repeat.clone()));
                 def.keys.insert(PlanKey::Repeat(Repeat { standing: [0; 8], ..repeat }));

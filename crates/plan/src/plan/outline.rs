@@ -125,8 +125,4 @@ impl Plan {
     fn output_templates(&self) -> impl Iterator<Item = &Template> + Clone {
         self.templates.iter().map(|block| &block.name)
     }
-
-    fn input_templates(&self) -> impl Iterator<Item = &Template> + Clone {
-        self.templates.iter().flat_map(|block| &block.inputs).map(|(_, input)| input)
-    }
 }

@@ -11,7 +11,7 @@ use super::{Block, Plan};
 const MOST_PAIRS: usize = 1_000_000;
 
 /// The names that neighbouring tasks of one block read through one entry of `inputs`, or through all
-/// of them if the plan is a table.
+/// of them if the plan is a table or has substitutes.
 pub struct Reads<'p> {
     plan: &'p Plan,
     tasks: Range<u32>,
@@ -48,12 +48,10 @@ impl Plan {
     /// The tasks must be of one block.
     pub fn reads(&self, tasks: Range<u32>) -> Vec<Reads<'_>> {
         let reads = |template| Reads { plan: self, tasks: tasks.clone(), template };
-        match self.table {
-            Some(_) => vec![reads(None)],
-            None => {
-                self.locate(tasks.start).0.inputs.iter().map(|(_, it)| reads(Some(it))).collect()
-            }
+        if self.table.is_some() || !self.substitutes.is_empty() {
+            return vec![reads(None)];
         }
+        self.locate(tasks.start).0.inputs.iter().map(|(_, it)| reads(Some(it))).collect()
     }
 }
 
@@ -95,9 +93,13 @@ impl Reads<'_> {
                     visit(&name);
                 }
             }
-            (None, table) => {
-                let rows = table.iter().flat_map(|t| self.tasks.clone().map(|task| t.inputs(task)));
-                rows.flatten().for_each(visit);
+            (None, Some(table)) => {
+                self.tasks.clone().flat_map(|task| table.inputs(task)).for_each(visit);
+            }
+            (None, None) => {
+                for name in self.tasks.clone().flat_map(|task| self.plan.inputs(task)) {
+                    visit(&name);
+                }
             }
         }
     }

@@ -3,10 +3,14 @@
 //! Each repeat is an ordinary plan, in whose blocks one variable has the repeat's number as its only
 //! value. So any repeat's definition gives all the others, and there is no further object to keep.
 
+mod renewal;
+
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::renewal::Renewal;
+pub(super) use self::renewal::Substitutes;
 use super::{MAX_SPAN, Plan, PlanDef, PlanError, PlanKey, Values};
 use crate::fleet::Fleet;
 use crate::ids::digest_of;
@@ -129,7 +133,7 @@ impl PlanDef {
             repeat.fill_in(&mut block.each, &repeat.value().1);
         }
         self.name = format!("{}-{}", repeat.name, repeat.number);
-        self.keys.retain(|key| !matches!(key, PlanKey::Repeat(_)));
+        self.keys.retain(|key| !matches!(key, PlanKey::Repeat(_) | PlanKey::Renewal(_)));
         self.keys.insert(PlanKey::Repeat(repeat));
         self
     }
@@ -137,7 +141,7 @@ impl PlanDef {
 
 impl Plan {
     /// Another repeat of the same standing plan, if it has one of that number. Like a plan that is
-    /// submitted now, it runs the versions of its programs that the fleet has now.
+    /// submitted now, it runs the versions of its programs that the fleet has now. It has no substitutes.
     pub fn repeated(&self, number: u32, fleet: &Fleet) -> Option<Result<Self, PlanError>> {
         let repeat = self.def.repeat().filter(|repeat| repeat.has(number))?;
         let mut def = self.def.clone().numbered(Repeat { number, ..repeat.clone() });

@@ -185,7 +185,8 @@ impl Plan {
     pub fn tags(&self) -> BTreeSet<String> {
         let revised = self.def.revision().map(|it| (&it.tag, &it.input_tags));
         let tags = revised.or(self.def.edition().map(|it| (&it.tag, &it.source_tags)));
-        tags.into_iter().flat_map(|(own, others)| others.iter().chain([own])).cloned().collect()
+        let tags = tags.into_iter().flat_map(|(own, others)| others.iter().chain([own]));
+        tags.chain(self.def.renewal().into_iter().flat_map(|it| &it.tags)).cloned().collect()
     }
 
     fn is_follower(&self, task: u32) -> bool {

@@ -39,6 +39,10 @@ impl Plan {
 
     /// Calls `found(tasks, position)` for every place where the name is an input.
     pub fn consumers(&self, name: &str, mut found: impl FnMut(Range<u32>, u32)) {
+        self.written_as(name).for_each(|written| self.written_consumers(written, &mut found));
+    }
+
+    pub(super) fn written_consumers(&self, name: &str, mut found: impl FnMut(Range<u32>, u32)) {
         if let Some(table) = &self.table {
             return table.consumers(name, found);
         }
@@ -62,7 +66,7 @@ impl Plan {
 
     /// The same for the positions of the inputs of this task's block.
     pub fn inputs_among(&self, task: u32, has_under: impl Fn(&str) -> bool) -> Vec<u32> {
-        if self.table.is_some() {
+        if self.table.is_some() || !self.substitutes.is_empty() {
             return (0..self.block(task).input_count).collect();
         }
         let inputs = self.locate(task).0.inputs.iter();
@@ -100,8 +104,7 @@ impl Plan {
         if let Some(table) = &self.table {
             return table.inputs_under(prefix).next();
         }
-        let mut inputs = self.templates.iter().flat_map(|block| &block.inputs);
-        inputs.find_map(|(_, input)| input.first_under(prefix))
+        self.input_templates().find_map(|input| input.first_under(prefix))
     }
 
     /// The names of all inputs that start with this.
@@ -110,7 +113,7 @@ impl Plan {
             return table.inputs_under(prefix).collect();
         }
         let mut names = BTreeSet::new();
-        for (_, input) in self.templates.iter().flat_map(|block| &block.inputs) {
+        for input in self.input_templates() {
             let _ = input.starting_with(prefix, &mut |name| {
                 names.insert(name.to_owned());
                 ControlFlow::<()>::Continue(())

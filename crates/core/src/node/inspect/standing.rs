@@ -45,7 +45,8 @@ impl Inspector<'_> {
             let numbers = chain.latest.1.numbers_named(name, chain.number_at(now));
             let numbers = numbers.or_else(|| Some(from_id()?.0..=u32::MAX))?;
             let made = chain.plans(numbers.clone()).map(|(_, plan)| plan).collect();
-            let (current, is_going) = (chain.current(now), chain.is_going(&self.node.cx));
+            let current = self.node.plans.current_repeat(&self.node.cx, chain);
+            let is_going = chain.is_going(&self.node.cx);
             let current = (current, self.plan(current)?.clone());
             let mut named = numbers.clone().take_while(|&it| chain.latest.1.has(it));
             let are_all_made = named.all(|it| chain.plans(it..=it).next().is_some());

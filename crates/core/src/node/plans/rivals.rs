@@ -2,6 +2,9 @@
 //! versions of its programs. Their witnesses back only one. Once that has an accepted result, the others
 //! are *outvoted*: their tasks are stopped, no name means them, and their revisions count as its own.
 //! An order that was given where only one was known is for all of them.
+//!
+//! A repeat that is made again to read newer results is a rival of a later *round*. It outvotes the earlier
+//! ones at once, but only until a witness turns out to have voted for one. Then the votes decide as ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,7 +14,7 @@ use rangemap::RangeMap;
 use super::Plans;
 use crate::fleet::Fleet;
 use crate::ids::{PlanId, ranges_of};
-use crate::ledger::task::{Orders, TaskCell};
+use crate::ledger::task::{Orders, TaskCell, is_result};
 use crate::ledger::undoing::Stops;
 use crate::node::access::PlansMut;
 use crate::node::context::Context;
@@ -23,6 +26,10 @@ pub struct Rivals {
     of: BTreeMap<PlanId, BTreeSet<PlanId>>,
     /// Those that have an accepted result.
     carried: BTreeSet<PlanId>,
+    /// For each repeat that has a rival of a later round, the latest such.
+    superseded: BTreeMap<PlanId, PlanId>,
+    /// Those that have a vote for a result.
+    backed: BTreeSet<PlanId>,
     /// For each [misseated](super::reseating) plan, the right one. That has no rival in it.
     reseated: BTreeMap<PlanId, PlanId>,
 }
@@ -58,7 +65,16 @@ impl Plans {
 
     pub fn outvoted_by(&self, plan: PlanId) -> Option<PlanId> {
         let winner = self.rivals(plan).find(|&it| self.is_carried(it) && !self.is_carried(plan));
-        winner.or_else(|| self.rivals.reseated.get(&plan).copied())
+        winner.or_else(|| self.rivals.reseated.get(&plan).or(self.superseded_by(plan)).copied())
+    }
+
+    fn superseded_by(&self, plan: PlanId) -> Option<&PlanId> {
+        self.rivals.superseded.get(&plan).filter(|_| !self.rivals.backed.contains(&plan))
+    }
+
+    /// Whether a witness is known to have voted for a result of the plan.
+    pub(super) fn has_votes(&self, cx: &Context, plan: PlanId) -> bool {
+        cx.ledger.tasks(plan, 0..self[&plan].header.tasks).any(|(_, cell)| is_backed(cell))
     }
 
     pub fn is_outvoted(&self, plan: PlanId) -> bool {
@@ -93,6 +109,10 @@ impl Plans {
     }
 }
 
+fn is_backed(cell: &TaskCell) -> bool {
+    cell.closed || cell.is_decided() || cell.votes.iter().any(|vote| is_result(&vote.run))
+}
+
 impl PlansMut<'_> {
     /// Takes a plan that has just been taken up, or that a start has found filed.
     pub(super) fn note_rivals(&mut self, id: PlanId) {
@@ -109,7 +129,23 @@ impl PlansMut<'_> {
             for (one, other) in [(id, rival), (rival, id)] {
                 self.plans.rivals.of.entry(one).or_default().insert(other);
                 self.note_carried(one, 0..self.plans[&one].header.tasks);
+                self.note_round(one, other);
             }
+        }
+    }
+
+    fn note_round(&mut self, plan: PlanId, rival: PlanId) {
+        let rank = |id: PlanId| (self.plans[&id].plan.def().round(), id);
+        let known = self.plans.rivals.superseded.get(&plan).copied();
+        if rank(plan).0 < rank(rival).0 && known.map(rank) < Some(rank(rival)) {
+            self.plans.rivals.superseded.insert(plan, rival);
+            self.review_whole(plan);
+        }
+    }
+
+    fn review_whole(&mut self, plan: PlanId) {
+        if !self.is_filed(plan) {
+            self.cx.signal(Signal::TasksChanged(plan, 0..self.plans[&plan].header.tasks));
         }
     }
 
@@ -118,21 +154,25 @@ impl PlansMut<'_> {
             && self.plans.contains_key(&right)
         {
             self.plans.rivals.reseated.insert(plan, right);
-            if !self.is_filed(plan) {
-                self.cx.signal(Signal::TasksChanged(plan, 0..self.plans[&plan].header.tasks));
-            }
+            self.review_whole(plan);
         }
     }
 
     fn note_carried(&mut self, plan: PlanId, tasks: Range<u32>) {
+        if !self.plans.rivals.backed.contains(&plan)
+            && self.cx.ledger.tasks(plan, tasks.clone()).any(|(_, cell)| is_backed(cell))
+        {
+            self.plans.rivals.backed.insert(plan);
+            if self.plans.rivals.superseded.contains_key(&plan) {
+                self.review_whole(plan);
+            }
+        }
         if self.plans.is_carried(plan) || !self.cx.ledger.tasks(plan, tasks).any(|it| it.1.closed) {
             return;
         }
         self.plans.rivals.carried.insert(plan);
-        for id in
-            Vec::from_iter(self.plans.rivals(plan).chain([plan]).filter(|&id| !self.is_filed(id)))
-        {
-            self.cx.signal(Signal::TasksChanged(id, 0..self.plans[&id].header.tasks));
+        for id in Vec::from_iter(self.plans.rivals(plan).chain([plan])) {
+            self.review_whole(id);
         }
     }
 
@@ -203,6 +243,11 @@ impl PlansMut<'_> {
         let was_carried = self.plans.is_carried(plan);
         self.note_carried(plan, tasks.clone());
         let fact = |stops| TaskCell::of_orders(Orders { stops, ..Orders::default() });
+        if self.plans.rivals.backed.contains(&plan) {
+            self.cx.ledger.apply(plan, tasks.clone(), |_, it| {
+                it.orders.as_ref()?.stops.resumption().map(fact)
+            });
+        }
         // Terms that could not talk may each have carried one, and stopped the other. One must go on.
         let carried = self.plans.rivals(plan).chain([plan]).filter(|&it| self.plans.is_carried(it));
         if carried.max() == Some(plan) {
@@ -213,9 +258,9 @@ impl PlansMut<'_> {
                 .apply(plan, tasks, |_, it| it.orders.as_ref()?.stops.reinstatement().map(fact));
         }
         let Some(winner) = self.plans.outvoted_by(plan) else { return };
-        self.cx.ledger.apply(plan, tasks.clone(), |_, it| {
-            it.takes_orders().then(|| fact(Stops::outvoting()))
-        });
+        let is_final = self.plans.is_carried(winner) || self.plans.superseded_by(plan).is_none();
+        let stop = if is_final { Stops::outvoting } else { Stops::superseding };
+        self.cx.ledger.apply(plan, tasks.clone(), |_, it| it.takes_orders().then(|| fact(stop())));
         for replaced in self.plans.replaced(plan).overlapping(&tasks) {
             self.replace_counterparts(
                 plan,

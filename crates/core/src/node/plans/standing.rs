@@ -6,12 +6,15 @@
 //! Nodes with different versions of a program give one file different ids. Their repeats form one
 //! chain, and its orders are kept under the file's id too, from which every node copies them to each.
 
+mod renewing;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use rangemap::RangeInclusiveSet;
 
+use self::renewing::Sources;
 use super::Plans;
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal, Reply};
@@ -21,7 +24,7 @@ use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::context::{ALONE, Context};
 use crate::node::signals::Signal;
-use crate::plan::{NextRepeat, Plan, PlanDef, Repeat, StandingId};
+use crate::plan::{NextRepeat, Plan, PlanDef, Renewal, Repeat, StandingId};
 use crate::time::{MINUTE, Millis, SECOND};
 
 /// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
@@ -42,6 +45,8 @@ pub struct Standing {
     files: BTreeMap<StandingId, StandingId>,
     /// The repeats that have yet to begin, each with when it does in mission time.
     pending: BTreeMap<PlanId, Millis>,
+    /// The redos that this start has had in memory, by their dates, each with the plan that it redoes.
+    redos: BTreeMap<(Millis, PlanId), PlanId>,
     /// On the local clock.
     next_review: Millis,
 }
@@ -49,9 +54,13 @@ pub struct Standing {
 /// What is known of one standing plan.
 #[derive(Debug)]
 pub struct Chain {
-    /// A number has two plans only if two nodes that could not talk made them differently.
+    /// A number has two plans if it was made again, or two nodes that could not talk made it differently.
     repeats: BTreeMap<(u32, PlanId), StandingId>,
     pub latest: (PlanId, Repeat),
+    /// The [round](Renewal::round) of the latest.
+    round: u32,
+    /// What each repeat that could yet be made again should read, and which plans say so.
+    wanted: BTreeMap<PlanId, (Sources, Renewal)>,
     /// How the names of its results begin, in all repeats alike.
     heads: BTreeSet<Box<str>>,
     /// When the latest begins, in mission time.
@@ -157,14 +166,6 @@ impl Chain {
             repeat.has(it) && now < self.beginning_of(it).saturating_add(repeat.period)
         })
     }
-
-    /// The repeat that is under way, or the last before it that was made.
-    pub fn current(&self, now: Millis) -> PlanId {
-        let begun = self.plans(0..=self.number_at(now)).next_back();
-        begun
-            .or_else(|| self.repeats.keys().next().copied())
-            .map_or(self.latest.0, |(_, plan)| plan)
-    }
 }
 
 impl Standing {
@@ -221,6 +222,8 @@ impl Standing {
         let new = || Chain {
             repeats: BTreeMap::new(),
             latest: latest.clone(),
+            round: def.round(),
+            wanted: BTreeMap::new(),
             heads: def
                 .blocks
                 .iter()
@@ -234,13 +237,23 @@ impl Standing {
         let chain = self.chains.entry(file).or_insert_with(new);
         chain.repeats.insert((repeat.number, plan), repeat.standing);
         chain.deal_with(repeat.number);
-        if chain.repeats.keys().next_back() == Some(&(repeat.number, plan)) {
-            (chain.latest, chain.begins) = (latest, begins);
+        if (repeat.number, def.round(), plan)
+            >= (chain.latest.1.number, chain.round, chain.latest.0)
+        {
+            (chain.latest, chain.round, chain.begins) = (latest, def.round(), begins);
         }
     }
 }
 
 impl Plans {
+    /// The repeat that is under way, or the last before it that was made.
+    pub fn current_repeat(&self, cx: &Context, chain: &Chain) -> PlanId {
+        let begun = chain.plans(0..=chain.number_at(cx.mission_time())).next_back();
+        let found = begun.or_else(|| chain.repeats.keys().next().copied());
+        let plan = found.map_or(chain.latest.0, |(_, plan)| plan);
+        self.outvoted_by(plan).unwrap_or(plan)
+    }
+
     /// Whether both plans can be read, and are no repeats of standing plans that are kept apart.
     pub(super) fn share_orders(&self, plan: PlanId, rival: PlanId) -> bool {
         let file = |id| {
@@ -276,7 +289,16 @@ impl Plans {
         let going = self.standing.chains.values().filter(|it| it.next_to_make(cx, 0).is_some());
         let readers = going.filter(move |chain| {
             let next = |from| chain.next_to_make(cx, from);
-            self.get(&chain.latest.0).is_some_and(|known| reads(&known.plan, text, &next))
+            self.get(&chain.latest.0).is_some_and(|known| {
+                // They will read the result of a revision or redo in place of the one that they name.
+                let redone = known.plan.written_as(text).filter(|&it| it != text);
+                let plain = text.rsplit_once('@').map(|it| it.0).filter(|_| self.has_revisions());
+                [text]
+                    .into_iter()
+                    .chain(plain)
+                    .chain(redone)
+                    .any(|it| reads(&known.plan, it, &next))
+            })
         });
         readers.map(|chain| &chain.latest.1)
     }
@@ -285,6 +307,7 @@ impl Plans {
 impl PlansMut<'_> {
     /// Takes note of a plan that has just been taken up, or whose header changed, if it is timed.
     pub(super) fn note_repeat(&mut self, plan: PlanId) {
+        self.note_source(plan);
         if !self.hold_until_begun(plan) {
             return;
         }
@@ -345,6 +368,7 @@ impl PlansMut<'_> {
         if self.cx.caught_up() || self.cx.now >= ALONE {
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);
+                self.renew_repeats(standing);
                 next = next.min(self.make_repeats(standing).unwrap_or(Millis::MAX));
                 self.leave_out_replaced(standing);
             }
@@ -367,22 +391,27 @@ impl PlansMut<'_> {
         chains.any(|chain| chain.next_to_make(self.cx, 0).is_some())
     }
 
+    /// How far ahead this node makes repeats from this one, if that is up to it.
+    fn time_ahead(&self, repeat: PlanId) -> Option<Millis> {
+        let known = self.plans.get(&repeat)?;
+        let period = known.plan.def().repeat()?.period;
+        let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
+        if known.home == self.cx.me {
+            return Some(ahead);
+        }
+        // A rover goes on leading through a cut, which may outlast the repeats that it has made.
+        let stands_in = known.header.homes.contains(&self.cx.me)
+            && self.cx.absences.missed_for(known.home) > ahead / STAND_IN_SHARE;
+        stands_in.then_some(ahead / STAND_IN_SHARE)
+    }
+
     /// Gives the mission time at which to make the next, if that is up to this node.
     pub fn make_repeats(&mut self, standing: StandingId) -> Option<Millis> {
         // After a long absence the missed repeats are made a few at a time, and their tasks run late.
         for _ in 0..=MOST_AHEAD {
             let chain = self.plans.standing.chain(standing)?;
-            let (latest, Repeat { period, .. }) = chain.latest;
-            let known = self.plans.get(&latest)?;
-            let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
-            // A rover goes on leading through a cut, which may outlast the repeats that it has made.
-            let stands_in = known.header.homes.contains(&self.cx.me)
-                && self.cx.absences.missed_for(known.home) > ahead / STAND_IN_SHARE;
-            let ahead = if known.home == self.cx.me {
-                ahead
-            } else {
-                stands_in.then_some(ahead / STAND_IN_SHARE)?
-            };
+            let latest = chain.latest.0;
+            let (known, ahead) = (self.plans.get(&latest)?, self.time_ahead(latest)?);
             let number = chain.next_to_make(self.cx, 0)?;
             let begins = chain.beginning_of(number);
             if begins.saturating_sub(ahead) > self.cx.sure_time() {
@@ -397,6 +426,7 @@ impl PlansMut<'_> {
             if let Some(plan) =
                 plan.filter(|plan| self.lookup().check_names(plan, &BTreeSet::new()).is_ok())
             {
+                let plan = self.plans.brought_up_to_date(self.cx, plan, Some(&known.plan));
                 self.make_repeat(latest, plan, begins);
             }
             self.plans.standing.chain_mut(standing)?.deal_with(number);

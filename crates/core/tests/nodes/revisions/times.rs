@@ -162,7 +162,6 @@ fn a_redo_keeps_a_start_that_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "a new repeat reads the replaced result")]
 fn a_repeat_that_is_made_after_a_revision_reads_its_result() {
     let mut bench = Bench::new();
     bench.link_all();

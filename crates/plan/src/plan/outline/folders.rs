@@ -12,10 +12,7 @@ impl Plan {
     pub fn inputs_in(&self, folders: &Folders) -> BTreeSet<String> {
         match &self.table {
             Some(table) => texts_in(table.all_inputs(), folders),
-            None => {
-                let inputs = self.templates.iter().flat_map(|block| &block.inputs);
-                names_in(inputs.map(|(_, input)| input), folders)
-            }
+            None => names_in(self.input_templates(), folders),
         }
     }
 
@@ -24,8 +21,8 @@ impl Plan {
         if let Some(table) = self.table.as_ref().filter(|_| !folders.is_empty()) {
             return table.all_inputs().find_map(|input| outermost(input, folders));
         }
-        let mut inputs = self.templates.iter().flat_map(|block| &block.inputs);
-        inputs.find_map(|(_, it)| around(it, folders).find(|dir| it.first_under(dir).is_some()))
+        let mut inputs = self.input_templates();
+        inputs.find_map(|it| around(it, folders).find(|dir| it.first_under(dir).is_some()))
     }
 
     pub fn outputs_in(&self, folders: &Folders) -> BTreeSet<String> {

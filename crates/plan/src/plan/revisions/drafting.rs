@@ -87,8 +87,11 @@ impl Plan {
     ) -> Result<Revised, PlanError> {
         let versions = Versions::new(relatives.iter().map(|it| (it.id, &*it.plan)).collect());
         let former = versions.names_of(first);
+        // A repeat's file does not name the redos that it reads.
+        let renewal = self.def.repeat().and(versions.plan(first)).and_then(|it| it.def.renewal());
+        let renewed = renewal.map(|it| self.renewed(it.untagged(), fleet)).transpose()?;
         let mut drafting = Drafting {
-            file: self,
+            file: renewed.as_ref().unwrap_or(self),
             fleet,
             now,
             relatives: relatives.iter().map(|it| (it.id, it)).collect(),

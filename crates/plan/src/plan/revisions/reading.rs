@@ -65,6 +65,9 @@ impl Plan {
         self.def.keys.iter().find_map(|key| match key {
             PlanKey::Named(inputs) if is_among(inputs) => Some(true),
             PlanKey::Tagged(inputs) if is_among(inputs) => Some(false),
+            PlanKey::Renewal(it) => {
+                Some(!it.substitutes.contains_key(&self.written_input(task, position)))
+            }
             _ => None,
         })
     }

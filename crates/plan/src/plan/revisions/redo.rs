@@ -9,7 +9,7 @@ use super::{Version, Versions};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::plan::deriving::{MOST_NAMES, too_many_names};
-use crate::plan::{Draft, Plan, PlanError, PlanKey, PlanKeys};
+use crate::plan::{Draft, Plan, PlanDef, PlanError, PlanKey, PlanKeys};
 
 impl<'p> Versions<'p> {
     /// The checked plan `name`, which repeats these tasks and all in their plan that are built on
@@ -50,6 +50,7 @@ impl<'p> Versions<'p> {
             draft.push(&plan.spell_out(task.index, &output, &inputs, fleet));
         }
         keys.extend((!tagged.is_empty()).then_some(PlanKey::Tagged(tagged)));
+        keys.insert(PlanKey::Redo(first));
         draft.with_keys(keys).into_compact(name.into(), witnesses, fleet)
     }
 
@@ -81,6 +82,16 @@ impl<'p> Versions<'p> {
             return Err(PlanError::of_plan("revisions have dropped all of these tasks".into()));
         }
         Ok((tasks, names))
+    }
+}
+
+impl PlanDef {
+    /// The plan of which it is a redo, as that was first submitted.
+    pub fn redone(&self) -> Option<PlanId> {
+        self.keys.iter().find_map(|key| match *key {
+            PlanKey::Redo(plan) => Some(plan),
+            _ => None,
+        })
     }
 }
 

@@ -39,7 +39,9 @@ impl<'p> Drafting<'p> {
             let written = self.versions.written(&Version::of(task, plan));
             let is_ahead =
                 written.plan.def.is_timed() && self.now < self.relatives[&written.task.plan].begins;
-            if is_ahead || self.health(task).is_none() {
+            if is_ahead && plan.def.repeat().is_some() {
+                // Its home makes it again.
+            } else if is_ahead || self.health(task).is_none() {
                 self.left_behind.insert(&written.plan.def.name);
             } else {
                 self.take_along(task, plan);
