@@ -86,6 +86,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Release, seal and retire](decisions/release-seal-retire.md)
 - [Released data waits for two sweeps, or for a need of its room](decisions/sweeps.md)
 - [Repeated work, and what a storm leaves behind](decisions/repeats-and-storms.md)
+- [Repeats follow the revisions and redos of their inputs](decisions/repeats-follow-their-inputs.md)
 - [Revisions: a corrected file runs only what it changes](decisions/revisions.md)
 - [Runs that end without a result](decisions/runs-without-a-result.md)
 - [Runs write to memory](decisions/runs-write-to-memory.md)
@@ -775,7 +776,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [repeated-put-wait-loops-again](bugs/repeated-put-wait-loops-again.md)
 - [repeated-put-wait-never-saved](bugs/repeated-put-wait-never-saved.md)
 - [Repeats fill an outbox, so that a later order misses the pass](bugs/outbox-fills-with-repeats.md)
-- [Repeats that are made after a revision of their input still read the old result](bugs/later-repeats-read-replaced-result.md)
+- [Repeats that were made after a revision of their input still read the old result](bugs/later-repeats-read-replaced-result.md)
 - [replaced-program-blocks-other-kinds](bugs/replaced-program-blocks-other-kinds.md)
 - [replaced-repeat-holds-data-for-good](bugs/replaced-repeat-holds-data-for-good.md)
 - [rerun-skips-smaller-output](bugs/rerun-skips-smaller-output.md)
