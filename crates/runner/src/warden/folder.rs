@@ -1,5 +1,5 @@
-//! A slot's files. Its folder `run` holds `in`, which tasks can only read, `work`, in which they run,
-//! and `out`, for their standard output.
+//! A slot's files. Its folder `run` holds `work`, in which tasks run, `in` and `data` for their inputs,
+//! `made` for their output, and `out` for their standard output.
 //!
 //! The warden's own working directory is `work`, so it names files as its tasks do.
 
@@ -10,8 +10,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
-use super::{Fault, attributes, namespaces};
-use crate::protocol::INPUTS;
+use super::{Fault, anchor, attributes, namespaces};
+use crate::protocol::{DATA, INPUT_TIME, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 pub const ENTRY_BYTES: u64 = 512;
@@ -45,7 +45,8 @@ impl Folder {
     fn furnish(&self) -> io::Result<()> {
         fs::create_dir(self.work())?;
         env::set_current_dir(self.work())?;
-        [INPUTS, OUT].into_iter().try_for_each(fs::create_dir)
+        [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)?;
+        anchor::link_from(&self.run())
     }
 
     pub fn root(&self) -> &Path {
@@ -75,12 +76,12 @@ impl Folder {
         self.root.with_file_name(name)
     }
 
-    /// Moves `run` to memory or back to the disk. It must be empty but for a mount on `in`, which goes along.
+    /// Moves `run` to memory or back to the disk. It must be empty but for the mounts of inputs, which go along.
     pub fn keep_in_memory(&mut self, wanted: bool) -> io::Result<()> {
         if wanted == self.in_memory {
             return Ok(());
         }
-        let inputs = namespaces::take_mounts(&self.run().join("in"))?;
+        let taken = [INPUTS, DATA].map(Path::new).map(|it| (it, namespaces::take_mounts(it)));
         if wanted {
             namespaces::mount_memory(&self.run())?;
             self.furnish()?;
@@ -90,7 +91,9 @@ impl Folder {
             env::set_current_dir(self.work())?;
         }
         self.in_memory = wanted;
-        inputs.map_or(Ok(()), |it| namespaces::put_mounts(it, Path::new(INPUTS)))
+        taken.into_iter().try_for_each(|(folder, mounts)| {
+            mounts?.map_or(Ok(()), |it| namespaces::put_mounts(it, folder))
+        })
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -111,12 +114,13 @@ impl Folder {
         attributes::reset(&self.root, ROOT_MODE)?;
         reset(&self.run())?;
         reset(&self.work())?;
-        [OUT, INPUTS].map(Path::new).into_iter().try_for_each(reset)
+        [OUT, INPUTS, DATA, MADE].map(Path::new).into_iter().try_for_each(reset)
     }
 
     /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.
     pub fn clear(&self) -> io::Result<()> {
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
+        empty(Path::new(MADE))?;
         empty(&self.work())
     }
 }
@@ -147,7 +151,7 @@ impl Drop for Folder {
         if self.has_mounts {
             let _ = env::set_current_dir(&self.root);
             // The keeper does not know which of them the warden had mounted.
-            for name in ["run/in", "run"] {
+            for name in ["run/in", "run/data", "run"] {
                 let _ = namespaces::unmount(&self.root.join(name));
             }
         }
@@ -159,7 +163,10 @@ impl Drop for Folder {
 /// Whether the files that the task has made, and others of these sizes, together exceed `limit_bytes`.
 pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
     let mut used: u64 = 0;
-    let entries = walk(Path::new("."));
+    let is_written =
+        |it: &Option<fs::Metadata>| it.as_ref().is_none_or(|it| it.mtime() != INPUT_TIME);
+    let beside_inputs = [INPUTS, DATA].map(Path::new).into_iter().flat_map(walk).filter(is_written);
+    let entries = [".", MADE].map(Path::new).into_iter().flat_map(walk).chain(beside_inputs);
     for size in others.map(Some).chain(entries.map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
@@ -179,11 +186,6 @@ fn size_of_entry(entry: Option<fs::Metadata>) -> Option<u64> {
     entry.map(|it| if it.is_dir() { 0 } else { it.len() })
 }
 
-/// Changes if a task changes its inputs, as it can where the sandbox is off.
-pub fn state_of_inputs() -> Vec<(u64, u64, i64, i64)> {
-    state_of(Path::new(INPUTS))
-}
-
 /// Changes if anything in the folder does.
 pub fn state_of(folder: &Path) -> Vec<(u64, u64, i64, i64)> {
     let state = |it: fs::Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
@@ -196,12 +198,7 @@ fn walk(root: &Path) -> impl Iterator<Item = Option<fs::Metadata>> {
     entries(root).map(|entry| entry.map(|(_, metadata)| metadata))
 }
 
-/// The paths of the regular files under `root`.
-pub fn files(root: &Path) -> impl Iterator<Item = PathBuf> {
-    entries(root).flatten().filter(|(_, it)| it.is_file()).map(|(entry, _)| entry.path())
-}
-
-fn entries(root: &Path) -> impl Iterator<Item = Option<(fs::DirEntry, fs::Metadata)>> {
+pub fn entries(root: &Path) -> impl Iterator<Item = Option<(fs::DirEntry, fs::Metadata)>> {
     let mut pending = vec![root.to_owned()];
     let mut listing: Option<fs::ReadDir> = None;
     iter::from_fn(move || {
@@ -223,6 +220,11 @@ fn entries(root: &Path) -> impl Iterator<Item = Option<(fs::DirEntry, fs::Metada
     })
 }
 
+pub fn remove_entry(path: &Path, is_folder: bool) -> io::Result<()> {
+    let remove_folder = || fs::remove_dir_all(path).or_else(|_| dismantle(path));
+    if is_folder { remove_folder() } else { fs::remove_file(path) }
+}
+
 pub fn remove(folder: &Path) -> io::Result<()> {
     empty(folder).and_then(|()| fs::remove_dir(folder)).or_else(ignore_missing)
 }
@@ -240,10 +242,8 @@ pub fn empty_but_for(folder: &Path, spared: Option<&str>) -> io::Result<()> {
         let path = entry.path();
         if spared.is_some_and(|name| entry.file_name() == name) {
             unlock(&path)
-        } else if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(&path).or_else(|_| dismantle(&path))
         } else {
-            fs::remove_file(path)
+            remove_entry(&path, entry.file_type()?.is_dir())
         }
     };
     fs::read_dir(folder)?

@@ -3,73 +3,112 @@
 //! Each gets one time and mode. A disk lists a folder in an order of its own, so where the warden has
 //! mounts, the names lie in memory, which lists them in the order of their making. Large inputs stay
 //! on the disk, and each file is mounted on its name.
+//!
+//! They are the run's own copies, so it may write beside them, as readers do with an index or a lock.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, statfs, utimensat};
 use rustix::mount::mount_bind;
 
 use super::folder::{self, blame};
 use super::{Fault, namespaces};
-use crate::protocol::{INPUTS, InputFile, InputForm};
+use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, InputForm};
 
-/// The first moment of 2000. A zip archive cannot hold one before 1980.
-const TIME: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
+const FOLDERS: [&str; 2] = [INPUTS, DATA];
 /// Inputs of up to this size in all are kept in memory.
 const SMALL_BYTES: u64 = 16 << 20;
 /// The least that a file takes in memory.
 const PAGE_BYTES: u64 = 4 << 10;
 /// Where inputs are unpacked, before they get their names.
-const SMALL_DRAFT: &str = "../in/.d";
+const SMALL_DRAFT: &str = ".d";
 const LARGE_DRAFT: &str = "../../large";
 
 #[derive(Default)]
 pub struct Inputs {
-    /// While the folder is in memory: whether that lists the newest entry first, as most kernels do.
+    /// While the folders are in memory: whether they list the newest entry first, as most kernels do.
     newest_first: Option<bool>,
     has_large: bool,
-    /// Whether the folder is known to be empty. Only one in memory can be, which no task may write to.
-    is_empty: bool,
     bytes_in_memory: u64,
+    laid_out: HashMap<PathBuf, Stamp>,
+}
+
+/// An entry's inode and mode, and a file's size and time.
+type Stamp = (u64, u32, Option<(u64, i64)>);
+
+fn stamp(it: &fs::Metadata) -> Stamp {
+    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), it.mtime())))
 }
 
 impl Inputs {
-    /// Moves the folder, which is empty, to memory or back to the disk.
+    /// Moves the folders, which are empty, to memory or back to the disk.
     pub fn keep_in_memory(&mut self, wanted: bool) -> io::Result<()> {
-        let folder = Path::new(INPUTS);
+        let mut folders = FOLDERS.map(Path::new).into_iter();
         if wanted && self.newest_first.is_none() {
-            namespaces::mount_memory(folder)?;
-            self.newest_first = Some(lists_newest_first(folder)?);
+            folders.try_for_each(namespaces::mount_memory)?;
+            self.newest_first = Some(lists_newest_first(Path::new(INPUTS))?);
         } else if !wanted && self.newest_first.take().is_some() {
-            namespaces::unmount(folder)?;
+            folders.try_for_each(namespaces::unmount)?;
         }
         Ok(())
     }
 
     pub fn lay_out(&mut self, inputs: &[InputFile], bytes: &mut impl Read) -> Result<(), Fault> {
-        let folder = Path::new(INPUTS);
-        self.is_empty = inputs.is_empty() && self.newest_first.is_some();
-        if self.is_empty {
-            return Ok(date(folder)?);
+        let is_named = inputs.iter().any(|it| it.path.is_some());
+        let folder = Path::new(if is_named { DATA } else { INPUTS });
+        match self.newest_first.filter(|_| !inputs.is_empty()) {
+            None => self.unpack(inputs, bytes, folder)?,
+            Some(newest_first) => {
+                let size: u64 = inputs.iter().map(|input| input.size.max(PAGE_BYTES)).sum();
+                self.has_large = size > SMALL_BYTES;
+                let draft =
+                    if self.has_large { LARGE_DRAFT.into() } else { folder.join(SMALL_DRAFT) };
+                fs::create_dir(&draft)?;
+                self.unpack(inputs, bytes, &draft)?;
+                name_in_order(&draft, folder, newest_first, |from, to| {
+                    if self.has_large { mount_or_copy(from, to) } else { fs::rename(from, to) }
+                })?;
+                if !self.has_large {
+                    fs::remove_dir_all(draft)?;
+                }
+            }
         }
-        let size: u64 = inputs.iter().map(|input| input.size.max(PAGE_BYTES)).sum();
-        let Some(newest_first) = self.newest_first else {
-            self.unpack(inputs, bytes, folder)?;
-            return Ok(date_all(folder)?);
-        };
-        self.has_large = size > SMALL_BYTES;
-        let draft = Path::new(if self.has_large { LARGE_DRAFT } else { SMALL_DRAFT });
-        fs::create_dir(draft)?;
-        self.unpack(inputs, bytes, draft)?;
-        name_in_order(draft, folder, newest_first, |from, to| {
-            if self.has_large { mount_or_copy(from, to) } else { fs::rename(from, to) }
-        })?;
-        if !self.has_large {
-            fs::remove_dir_all(draft)?;
+        let mut links = Vec::from_iter(inputs.iter().flat_map(|it| it.path.as_ref().zip(Some(it))));
+        if self.newest_first == Some(true) {
+            links.reverse();
         }
-        Ok(date_all(folder)?)
+        for (path, input) in links {
+            symlink(folder.join(path), Path::new(INPUTS).join(&input.name))?;
+        }
+        self.laid_out = entries().collect();
+        self.laid_out.values_mut().flat_map(|it| &mut it.2).for_each(|it| it.1 = INPUT_TIME);
+        Ok(self.date_all()?)
+    }
+
+    /// Removes what a try has put beside the inputs. Tells whether they are then as they were laid out.
+    pub fn restore(&self) -> io::Result<bool> {
+        let mut whole = 0;
+        for (path, now) in Vec::from_iter(entries()) {
+            match self.laid_out.get(&path) {
+                Some(then) => whole += usize::from(*then == now),
+                None => {
+                    folder::remove_entry(&path, now.2.is_none()).or_else(folder::ignore_missing)?
+                }
+            }
+        }
+        if whole < self.laid_out.len() { Ok(false) } else { self.date_all().map(|()| true) }
+    }
+
+    /// Modes need no such pass, since they follow the warden's own mask.
+    fn date_all(&self) -> io::Result<()> {
+        let time = Timespec { tv_sec: INPUT_TIME, tv_nsec: 0 };
+        let times = Timestamps { last_access: time, last_modification: time };
+        let mut paths = self.laid_out.keys().map(PathBuf::as_path).chain(FOLDERS.map(Path::new));
+        Ok(paths.try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))?)
     }
 
     fn unpack(
@@ -95,8 +134,14 @@ impl Inputs {
             self.keep_in_memory(false)?;
             folder::remove(Path::new(LARGE_DRAFT))?;
         }
-        if self.is_empty { Ok(()) } else { folder::empty(Path::new(INPUTS)) }
+        self.laid_out = HashMap::new();
+        FOLDERS.map(Path::new).into_iter().try_for_each(folder::empty)
     }
+}
+
+fn entries() -> impl Iterator<Item = (PathBuf, Stamp)> {
+    let all = FOLDERS.map(Path::new).into_iter().flat_map(folder::entries).flatten();
+    all.map(|(entry, metadata)| (entry.path(), stamp(&metadata)))
 }
 
 /// Gives each entry of the draft its name in `folder`, so that a listing comes sorted.
@@ -135,10 +180,15 @@ pub fn lists_newest_first(folder: &Path) -> io::Result<bool> {
 }
 
 fn unpack(input: &InputFile, bytes: &mut impl Read, folder: &Path) -> Result<(), Fault> {
-    let path = folder.join(&input.name);
+    let path = folder.join(input.path.as_ref().unwrap_or(&input.name));
     let mut bytes = bytes.take(input.size);
     let failure = |error| blame(&format!("input {}", input.name), error);
+    if input.path.is_some() {
+        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+    }
     match &input.form {
+        // The task has this input twice.
+        _ if input.path.is_some() && path.exists() => {}
         InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
         InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
         InputForm::FileOf { dataset, path: inner } => {
@@ -164,24 +214,4 @@ fn mount_or_copy(from: &Path, to: &Path) -> io::Result<()> {
         return Ok(());
     }
     fs::copy(from, to).map(drop)
-}
-
-/// Modes need no such pass, since they follow the warden's own mask.
-fn date_all(folder: &Path) -> io::Result<()> {
-    let mut pending = vec![(folder.to_owned(), true)];
-    while let Some((path, is_folder)) = pending.pop() {
-        if is_folder {
-            for entry in fs::read_dir(&path)? {
-                let entry = entry?;
-                pending.push((entry.path(), entry.file_type()?.is_dir()));
-            }
-        }
-        date(&path)?;
-    }
-    Ok(())
-}
-
-fn date(path: &Path) -> io::Result<()> {
-    let times = Timestamps { last_access: TIME, last_modification: TIME };
-    Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
 }

@@ -1,5 +1,6 @@
 //! The process that supervises one slot's tasks, one after another.
 
+mod anchor;
 mod attributes;
 mod bundles;
 mod caller;
@@ -17,6 +18,7 @@ mod naming;
 mod open;
 mod openings;
 mod output;
+#[expect(dead_code)]
 mod places;
 mod program;
 mod progress;
@@ -25,6 +27,7 @@ mod room;
 mod sandbox;
 mod semaphores;
 mod shared;
+mod size;
 mod stdout;
 mod steps;
 mod sys;
@@ -56,18 +59,20 @@ use self::room::Counter;
 use self::sandbox::Sandbox;
 pub use self::sandbox::{available as landlock_available, installed_files};
 use self::shared::SharedFolders;
+use self::size::Size;
 use self::stdout::{Stdout, Terms};
 use self::steps::Steps;
 use self::sys::Launch;
 pub use self::sys::urgent_events;
 use self::watch::Watch;
 use crate::machine::{self, Kills, RefusedForks};
-use crate::order::fill;
-use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, PLAIN_OUTPUT, Program, Verdict};
+use crate::protocol::{self, GO, ORDER, Order, OutputForm, Program, Verdict};
 use crate::{Doubt, checkpoints};
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
     be given it here; have it write to {output} instead";
+const SPOILT: &str = "the program's files outgrew its memory, and it cannot start again on the disk, \
+    since it has changed its inputs; have it change copies, or give the kind more `memory`";
 const UNHELD: &str = "the node may not have a seccomp listener, without which a write of this run could \
     fail unseen; allow that, or give the kind `checks_writes = true`";
 
@@ -112,7 +117,6 @@ enum Try {
 struct Lessons {
     terms: Terms,
     traces_all: bool,
-    output: &'static str,
     survey: Survey,
 }
 
@@ -123,9 +127,10 @@ struct Warden {
     bundles: Bundles,
     sandbox: Sandbox,
     shared: SharedFolders,
+    size: Size,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
-    filter_for_root: LazyCell<Option<seccompiler::BpfProgram>>,
+    own_filter: LazyCell<Option<seccompiler::BpfProgram>>,
     counter: Option<Counter>,
     kills: Kills,
     forks: Option<RefusedForks>,
@@ -164,9 +169,10 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         bundles: Bundles::default(),
         sandbox: Sandbox::default(),
         shared: SharedFolders::default(),
+        size: Size::default(),
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
-        filter_for_root: LazyCell::new(calls::filter_for_root),
+        own_filter: LazyCell::new(anchor::filter),
         counter: None,
         kills: Kills::default(),
         forks: None,
@@ -261,6 +267,7 @@ impl Warden {
         self.folder.keep_in_memory(is_command && order.starts_in_memory)?;
         if is_command {
             self.shared.provide(shared::needed_by(order))?;
+            self.size.show(&order.limits, self.folder.root())?;
         }
         Ok(order.bundle.iter().try_for_each(|it| self.bundles.show(it, self.folder.root()))?)
     }
@@ -271,7 +278,7 @@ impl Warden {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
         let ended = self.supervise_until_settled(order, &program, log).and_then(|of_try| {
-            let (blob, bytes) = output::collect(order.output, &self.folder.beside(&order.spool))?;
+            let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
             Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, of_try) })
         });
         match ended {
@@ -323,8 +330,8 @@ impl Warden {
         ended
     }
 
-    /// Starts the program again if its files outgrow memory or watching may have disturbed it, if its output holds
-    /// its own name or may have gone astray, and for as long as a try leaves its standard output in doubt.
+    /// Starts the program again if its files outgrow memory or watching may have disturbed it,
+    /// and for as long as a try leaves its standard output in doubt.
     /// Each of those has stricter terms than the last. Openings are held up
     /// only once the program is known to need that, or if that cannot be told.
     fn supervise_until_settled(
@@ -337,54 +344,25 @@ impl Warden {
         if prints {
             self.events = self.events.take().or_else(stdout::events);
         }
-        let is_command = matches!(order.program, Program::Command { .. });
-        let inputs = (is_command && order.access.is_none()).then(folder::state_of_inputs);
-        let can_start_again = || inputs.as_ref().is_none_or(|it| *it == folder::state_of_inputs());
         let (terms, survey) = Default::default();
-        let mut next = Lessons { terms, traces_all: true, output: OUTPUT, survey };
+        let mut next = Lessons { terms, traces_all: true, survey };
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             let tried = self.supervise(order, program, &mut next, log);
             let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
-            let stray = LazyCell::new(|| naming::find_stray(self.shared.folders()));
             match tried {
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
                     if !self.may_be_shut_down
                         && next.survey.end_if_intrusive()
-                        && can_start_again() => {}
+                        && self.inputs.restore()? => {}
                 // A checkpoint would let the next try begin past the cause of the failure.
                 Err(Fault::Task(_))
                     if !self.may_be_shut_down
                         && order.checkpoint.is_none()
                         && next.survey.excuses_failure()
-                        && can_start_again() => {}
-                Ok(Try::Last(doubt)) if prints || !is_command => return Ok(doubt),
-                Ok(Try::Last(doubt)) if next.output == PLAIN_OUTPUT => {
-                    naming::adopt_plain_output()?;
-                    return Ok(doubt);
-                }
-                Ok(Try::Last(_))
-                    if next.survey.misaims.is_none()
-                        && naming::is_output_empty()
-                        && stray.is_none()
-                        && *self.can_hold_calls
-                        && can_start_again() =>
-                {
-                    next.survey.look_for_misaims();
-                }
-                Ok(Try::Last(doubt)) => {
-                    let misaims = next.survey.misaims.as_ref();
-                    naming::refuse(stray.clone().or_else(|| misaims?.find_lost()))?;
-                    // A checkpoint would carry one name into a try under the other.
-                    if !(order.checkpoint.is_none()
-                        && naming::needs_plain_name()
-                        && can_start_again())
-                    {
-                        return Ok(doubt);
-                    }
-                    next.output = PLAIN_OUTPUT;
-                }
+                        && self.inputs.restore()? => {}
+                Ok(Try::Last(doubt)) => return Ok(doubt),
                 Ok(Try::Another(terms)) => next.terms = terms,
                 Err(Fault::Reopened) if *self.can_hold_calls => {
                     next.terms = next.terms.stricter().ok_or(Fault::Reopened)?;
@@ -393,8 +371,13 @@ impl Warden {
                 Err(Fault::Outgrown) => stays_in_memory = false,
                 Err(fault) => return Err(fault),
             }
-            if !can_start_again() {
-                return Err(Fault::Reopened);
+            if !self.inputs.restore()? {
+                let has_outgrown = stays_in_memory != self.folder.is_in_memory();
+                return Err(if has_outgrown {
+                    Fault::Task(SPOILT.into())
+                } else {
+                    Fault::Reopened
+                });
             }
             self.shared.clear()?;
             self.folder.clear()?;
@@ -423,30 +406,26 @@ impl Warden {
         let (ruleset, granted) = confined.transpose()?.unzip();
         let (printed, printer) = io::pipe()?;
         if order.output == OutputForm::Folder {
-            fs::create_dir(lessons.output)?;
+            fs::create_dir(output::path(order))?;
         }
         let events = self.events.as_ref().map(AsFd::as_fd);
         let create = || Stdout::create(events, lessons.terms);
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
-        let work = self.folder.work();
-        let mut environment = order.environment.clone();
-        let temporary = self.shared.short_path_to(&work)?;
-        let paths = [("HOME", &work)]
-            .into_iter()
-            .chain(order.temporary.iter().map(|it| (&**it, &temporary)));
-        environment.extend(paths.map(|(key, path)| format!("{key}={}", path.display())));
+        let is_command = matches!(order.program, Program::Command { .. });
+        let _anchor = is_command.then(|| anchor::open(order)).transpose()?;
 
         // An opening keeps the flags and locks that a task puts on it.
         let null = File::open("/dev/null")?;
         let launch = Launch {
-            environment: &environment,
+            environment: &order.environment,
             stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
             ruleset,
+            memory_bytes: order.limits.memory_bytes,
             own_filter: match order.program {
-                Program::Command { .. } => self.filter_for_root.as_deref(),
+                Program::Command { .. } => self.own_filter.as_deref(),
                 Program::Synthetic(_) => None,
             },
         };
@@ -473,12 +452,9 @@ impl Warden {
         self.keeper.as_ref().map(Keeper::has_told_of_pause);
         let mut steps = Steps::begin(lessons.traces_all);
         let started = match &order.program {
-            Program::Command { template, args } => sys::spawn(
-                &launch,
-                program,
-                &fill(template, &order.inputs, args, lessons.output),
-                filter.as_deref(),
-            ),
+            Program::Command { words, .. } => {
+                sys::spawn(&launch, &anchor::path_of(program, order), words, filter.as_deref())
+            }
             Program::Synthetic(args) => {
                 sys::fork(&launch, || synthetic::main(args.iter().map(Into::into)))
                     .map(|pid| (pid, None))

@@ -17,7 +17,7 @@ use landlock::{
 use super::lookups::Lookups;
 use super::shared::SharedFolders;
 use super::{calls, folder};
-use crate::protocol::{Access, INPUTS, OWN_EXECUTABLE};
+use crate::protocol::{Access, DATA, INPUTS, MADE, OWN_EXECUTABLE};
 
 /// The first version that stops a task from truncating the node's files.
 const LEAST_ABI: ABI = ABI::V3;
@@ -189,7 +189,6 @@ fn build_ruleset(
     if program == Path::new(OWN_EXECUTABLE) || lookups.resolve(program).is_some() {
         allow(program, read)?;
     }
-    allow(Path::new(INPUTS), read)?;
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
     for path in readable(access, lookups) {
@@ -198,7 +197,7 @@ fn build_ruleset(
     }
     let named = access.writable.iter().map(PathBuf::as_path).chain([Path::new("/dev/null")]);
     // Only a mount can replace one of the slot's own folders.
-    let own = shared.iter().map(PathBuf::from).chain([".".into()]);
+    let own = shared.iter().map(PathBuf::from).chain([".", INPUTS, DATA, MADE].map(Into::into));
     for path in named.filter_map(|path| lookups.resolve(path)).chain(own) {
         allow(&path, AccessFs::from_all(WANTED_ABI))?;
     }

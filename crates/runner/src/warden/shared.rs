@@ -22,8 +22,6 @@ use crate::protocol::Order;
 
 /// Each folder, and one that is on every machine and closed to tasks, over which it can be set aside.
 const FOLDERS: [(&str, &str); 2] = [("/dev/shm", "/sys/module"), ("/tmp", "/sys/firmware")];
-/// The path of a socket has 107 bytes at most, and Python adds 32 to that of the temporary folder.
-const SHORT_PATH_BYTES: usize = 75;
 
 /// The paths that must still lead through the covers.
 pub fn needed_by(order: &Order) -> Vec<PathBuf> {
@@ -132,21 +130,6 @@ impl SharedFolders {
         self.covers.iter().filter(|cover| !cover.is_mounted).map(|cover| cover.folder)
     }
 
-    /// Another path to this folder, if its own leaves no room for the name of a socket in it.
-    pub fn short_path_to(&self, folder: &Path) -> io::Result<PathBuf> {
-        let own = self.mounted().next().filter(|_| folder.as_os_str().len() > SHORT_PATH_BYTES);
-        let (Some(own), Some(parent), Some(name)) = (own, folder.parent(), folder.file_name())
-        else {
-            return Ok(folder.to_owned());
-        };
-        // The link leads to the parent, since `find` and others do not enter one that ends a path.
-        let link = own.folder.join(".slot");
-        if !own.made.borrow().iter().any(|(made, _)| *made == link) {
-            own.add_link(parent, link.clone())?;
-        }
-        Ok(link.join(name))
-    }
-
     pub fn used_bytes(&self) -> io::Result<u64> {
         self.folders().map(namespaces::used_bytes).sum()
     }
@@ -192,14 +175,11 @@ impl Cover {
     /// Call it when the folder is empty.
     fn link(&self) -> io::Result<()> {
         self.made.take();
-        self.links
-            .iter()
-            .try_for_each(|it| self.add_link(&self.aside.join(it), self.folder.join(it)))
-    }
-
-    fn add_link(&self, target: &Path, link: PathBuf) -> io::Result<()> {
-        let made = symlink(target, &link).and_then(|()| stamp(&link))?;
-        self.made.borrow_mut().push((link, made));
+        for entry in &self.links {
+            let link = self.folder.join(entry);
+            let made = symlink(self.aside.join(entry), &link).and_then(|()| stamp(&link))?;
+            self.made.borrow_mut().push((link, made));
+        }
         Ok(())
     }
 

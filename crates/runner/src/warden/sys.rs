@@ -30,6 +30,7 @@ pub struct Launch<'a> {
     pub stdout: BorrowedFd<'a>,
     pub stderr: BorrowedFd<'a>,
     pub ruleset: Option<BorrowedFd<'a>>,
+    pub memory_bytes: u64,
     /// A filter that the warden itself cannot be under.
     pub own_filter: Option<BpfProgramRef<'a>>,
 }
@@ -423,6 +424,9 @@ impl Launch<'_> {
         rustix::stdio::dup2_stdin(self.stdin)?;
         rustix::stdio::dup2_stdout(self.stdout)?;
         rustix::stdio::dup2_stderr(self.stderr)?;
+        // Linux does not enforce this limit, but `sort` and others size their buffers by it.
+        let hint = Some(self.memory_bytes);
+        let _ = process::setrlimit(Resource::Rss, Rlimit { current: hint, maximum: hint });
         // With no_new_privs, even root does not get these back from `execve`.
         let none = CapabilitySet::empty();
         let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
