@@ -3,6 +3,7 @@
 mod apart;
 mod book;
 mod growth;
+mod later;
 mod lost;
 mod released;
 mod sources;

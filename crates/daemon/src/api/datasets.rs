@@ -63,11 +63,12 @@ pub async fn lookup(
 
 fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
     let (released, saved) = (node.is_released(name), node.saved_elsewhere(name));
+    let may_be_gone = node.may_be_released(name);
     let lost_with = node.lost_with(name).map(|id| view::node_name(node, id));
     let (stage, source, destinations) = match node.trail(name) {
         Some(Trail::Result { stage, maker, destinations }) => (Some(stage), maker, destinations),
         Some(Trail::Raw { expected_on }) => (None, expected_on, Vec::new()),
-        None if released || saved.is_some() || lost_with.is_some() => Default::default(),
+        None if may_be_gone || saved.is_some() || lost_with.is_some() => Default::default(),
         None => return None,
     };
     Some(Elsewhere {
@@ -75,7 +76,7 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
         source: source.map(|id| view::peer(node, id)),
         destinations: destinations.into_iter().map(|id| view::peer(node, id)).collect(),
         released,
-        still_arriving: (released || lost_with.is_some()) && node.is_arriving(name),
+        still_arriving: (may_be_gone || lost_with.is_some()) && node.is_arriving(name),
         lost_with,
         saved: saved.map(|(hash, keepers)| SavedElsewhere {
             hash,

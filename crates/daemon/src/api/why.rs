@@ -22,6 +22,7 @@ const NAMED_NODES: usize = 8;
 const NAMED_LACKS: usize = 12;
 const SEARCHED_INPUTS: usize = 100;
 const LOST: &str = "seems to be lost: this node had it, and knows of no copy now; put it again";
+const MATCHED: &str = "a release matches that name, and covers it only if it was stored before";
 
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
@@ -158,6 +159,7 @@ pub fn stuck(Obstacle { name, bar }: &Obstacle) -> String {
         Bar::Unwitnessed => "has too few witnesses left to be accepted; redo that",
         Bar::Lost => "is lost: no node has a copy; put it again",
         Bar::Deleted => "was released, and no node has a copy; revise its plan with the same file",
+        Bar::Gone => "is gone: no node has a copy; revise its plan with the same file",
         Bar::Refused => &format!("is flagged: {}", view::cause_of_flag(name)),
         Bar::Unmade => "belongs to a repeat that was cancelled or left out before it was made",
         Bar::Skipped => {
@@ -283,6 +285,9 @@ fn about_task(
         }
         Wait::Input(input) if node.is_released(&input) => {
             format!("waits for its input {input}, which was released and may be gone{held}")
+        }
+        Wait::Input(input) if node.may_be_released(&input) => {
+            format!("waits for its input {input} to reach this node{held}; {MATCHED}")
         }
         Wait::Producer(input, stage) if stage.is_stopped() => {
             format!("is stuck, because its input {input} {}", view::fate(stage))
@@ -451,7 +456,16 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
     } else if node.is_released(name) {
         return Some("was released, and may be gone from all nodes".to_owned());
     }
-    Some(match node.trail(name)? {
+    let trail = node.trail(name).map(|trail| about_trail(node, name, trail));
+    match node.may_be_released(name) {
+        true => Some(format!("{}; {MATCHED}", trail.as_deref().unwrap_or("is not on this node"))),
+        false => trail,
+    }
+}
+
+fn about_trail(node: &Inspector, name: &str, trail: Trail) -> String {
+    match trail {
+        Trail::Result { .. } if node.may_be_released(name) => "its bytes are not on this node".into(),
         Trail::Result { destinations, .. } if destinations.is_empty() => {
             "its bytes are on other nodes, and are sent only on request, as by `corvid get`".into()
         }
@@ -472,7 +486,7 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
             });
             format!("is an input that is not on this node{hint}")
         }
-    })
+    }
 }
 
 fn lost(node: &Inspector, keeper: NodeId) -> String {

@@ -51,7 +51,7 @@ impl World {
 
     pub(super) fn releases_known_to(&self, id: NodeId) -> Option<Vec<String>> {
         let (inspector, all) = (self.node(id)?.inspect(0), self.setting.releases.as_ref()?);
-        Some(all.iter().filter(|it| inspector.is_released(it)).cloned().collect())
+        Some(all.iter().filter(|it| inspector.release_matches(it)).cloned().collect())
     }
 
     /// The holds that the command may end.

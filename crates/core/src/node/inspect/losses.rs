@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::Inspector;
 use super::stage::live_runs;
-use crate::book::Part;
 use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
@@ -158,18 +157,18 @@ impl Inspector<'_> {
     pub fn lost_with(&self, name: &str) -> Option<NodeId> {
         if let Some(maker) = self.producer(name).and_then(|task| self.lost_result(task)) {
             return Some(maker);
-        } else if self.node.storage.shelf().holds(NameKey::of(name)) || self.is_released(name) {
+        } else if self.node.storage.shelf().holds(NameKey::of(name)) {
             return None;
         }
         let (cx, mut keeper) = (&self.node.cx, None);
-        for part in [Part::Raw, Part::Rest] {
-            for (pack, _) in cx.book.pages_with(part, name) {
-                let Some(tokens) = cx.ledger.pack(pack) else { continue };
-                if cx.live_keepers(tokens).next().or(self.spare_copy(pack, tokens)).is_some() {
-                    return None;
-                }
-                keeper = keeper.or(self.last_keeper(tokens));
+        for (pack, born) in self.packs_left(name) {
+            let Some(tokens) = cx.ledger.pack(pack) else { continue };
+            if self.node.storage.dooms(cx, name, pack, born) {
+                continue;
+            } else if cx.live_keepers(tokens).next().or(self.spare_copy(pack, tokens)).is_some() {
+                return None;
             }
+            keeper = keeper.or(self.last_keeper(tokens));
         }
         keeper
     }

@@ -23,8 +23,10 @@ pub enum Bar {
     Unwitnessed,
     /// It is raw data that no node has any more.
     Lost,
-    /// It is a result that no node has any more.
+    /// It is a released result that no node has any more.
     Deleted,
+    /// The same, but no release is known to have covered it.
+    Gone,
     /// It is flagged, so that no task may read it.
     Refused,
     /// The repeat that would make it was called off or left out.
@@ -160,7 +162,7 @@ impl Trace<'_> {
         for at in 0..self.plans.len() {
             let (plan, state) = (self.plans[at], self.states[at]);
             // A task reads its own plan's result, whatever else has the name.
-            if *bar == Bar::Deleted || plan.producer(name).is_none() {
+            if matches!(bar, Bar::Deleted | Bar::Gone) || plan.producer(name).is_none() {
                 plan.consumers(name, |readers, _| {
                     let unrun = readers.filter(|&it| state.lacks_run(it, plan.block(it).verify));
                     unrun.for_each(|reader| self.stick((at, reader), place));

@@ -1,5 +1,7 @@
 //! What a task waits for, and what keeps a copy on this node.
 
+mod coverage;
+
 use std::collections::BTreeMap;
 
 use super::stage::live_runs;
@@ -189,11 +191,6 @@ impl Inspector<'_> {
         let count = plan.block(task.index).telling_inputs().min(SEARCHED_INPUTS);
         let mut inputs = (0..count).map(|position| plan.input(task.index, position));
         inputs.find(|name| self.is_void(name))
-    }
-
-    /// Whether a planner has released the name. Its bytes may have come too late for that.
-    pub fn is_released(&self, name: &str) -> bool {
-        self.node.storage.releases().known.matches(name)
     }
 
     fn wait_to_run(&self, task: TaskId) -> Wait {

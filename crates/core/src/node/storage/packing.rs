@@ -104,7 +104,13 @@ pub struct Leftover {
 impl Storage {
     /// Whether the item is known to be due for deletion, here or in another pack that has held it.
     pub fn dooms_item(&self, cx: &Context, item: &Item, pack: PackId) -> bool {
-        cx.book.packs_of(item, pack).any(|pack| self.releases.dooms(cx, &item.name, pack))
+        self.dooms(cx, &item.name, pack, item.born)
+    }
+
+    /// The same, of an item that need not be here.
+    pub fn dooms(&self, cx: &Context, name: &str, pack: PackId, born: Option<PackId>) -> bool {
+        let kin = born.into_iter().flat_map(|born| cx.book.kin(name, born));
+        [pack].into_iter().chain(kin).any(|pack| self.releases.dooms(cx, name, pack))
     }
 
     /// Whether the item is sure to have been put here again since it was born, and no known release

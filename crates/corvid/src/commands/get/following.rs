@@ -74,7 +74,7 @@ pub async fn follow(
     }
 }
 
-/// Whether each of these results was released, or had its last known copy on a retired node,
+/// Whether each of these results may have been released, or had its last known copy on a retired node,
 /// and none is arriving.
 async fn may_all_be_gone(client: &Client, names: &[String], stale: bool) -> anyhow::Result<bool> {
     for names in names.chunks(limits::ITEMS) {

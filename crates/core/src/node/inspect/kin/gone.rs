@@ -1,4 +1,4 @@
-//! Which released results a revision makes again.
+//! Which released or lost results a revision makes again.
 //!
 //! No node can tell that such a result is deleted everywhere. Making it again ends its readers' hold on it,
 //! so that is done only if nothing holds it and all that it is made of can be had. Any other is read as it
@@ -15,7 +15,9 @@ impl Inspector<'_> {
     /// The tasks of these plans that are [`Health::Gone`], [`Health::Lost`] or [`Health::Irreplaceable`].
     /// A lost one that cannot be made again counts as broken.
     pub(super) fn gone_of(&self, plans: &BTreeSet<PlanId>, file: &Plan) -> Vec<(TaskId, Health)> {
-        let plans = plans.iter().take_while(|_| !self.node.storage.releases().known.is_empty());
+        let is_any_gone = !self.node.storage.releases().known.is_empty()
+            || !self.node.lookup().names_nowhere().is_empty();
+        let plans = plans.iter().take_while(|_| is_any_gone);
         let plans = Vec::from_iter(plans.filter_map(|&id| Some((id, self.plan(id)?))));
         let (mut gone, mut lost) = (BTreeMap::new(), Vec::new());
         for &(id, plan) in &plans {
@@ -23,15 +25,16 @@ impl Inspector<'_> {
                 let can_run = !self.chances.may_strand(block);
                 for task in tasks.map(|index| TaskId { plan: id, index }) {
                     let name = plan.name(task.index);
-                    if self.may_be_deleted(&name) {
+                    if self.is_deleted(&name, Self::is_released) {
                         gone.extend(can_run.then_some((task, plan)));
                         lost.extend(self.node.lookup().is_nowhere(&name).then_some(task));
                     }
                 }
             }
         }
+        // A mere doubt replaces nothing, but it does spare what could then not be made again.
         let lacks = |name: &String| {
-            self.may_be_deleted(name)
+            self.is_deleted(name, Self::may_be_released)
                 && !self.is_void(name)
                 && !self.node.plans.producers(name).any(|it| gone.contains_key(&it))
         };
@@ -60,7 +63,8 @@ impl Inspector<'_> {
         let health = |task| if gone.contains_key(&task) { Health::Lost } else { Health::Broken };
         let lost = lost.into_iter().map(|task| (task, health(task)));
         irreplaceable.retain(|task| {
-            self.plan(task.plan).is_some_and(|it| !self.may_be_deleted(&it.name(task.index)))
+            let name = self.plan(task.plan).map(|it| it.name(task.index));
+            name.is_some_and(|name| !self.is_deleted(&name, Self::is_released))
         });
         let irreplaceable = irreplaceable.into_iter().map(|task| (task, Health::Irreplaceable));
         irreplaceable.chain(gone.keys().map(|&task| (task, Health::Gone))).chain(lost).collect()
@@ -80,10 +84,11 @@ impl Inspector<'_> {
         found
     }
 
-    fn may_be_deleted(&self, name: &str) -> bool {
-        let is_held = || self.node.plans.is_open_input(&self.node.cx, name, |_| true);
-        self.is_released(name)
-            && self.copies(name).iter().all(|it| it.released)
-            && (self.node.lookup().is_nowhere(name) || !is_held())
+    /// Whether no node has it, or it `is_released` and nothing keeps its last copies.
+    fn is_deleted(&self, name: &str, is_released: fn(&Self, &str) -> bool) -> bool {
+        self.node.lookup().is_nowhere(name)
+            || is_released(self, name)
+                && self.copies(name).iter().all(|it| it.released)
+                && !self.node.plans.is_open_input(&self.node.cx, name, |_| true)
     }
 }

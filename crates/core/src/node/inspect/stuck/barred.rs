@@ -24,7 +24,8 @@ impl Inspector<'_> {
     fn bar_to_absent(&self, name: &str) -> Option<Bar> {
         let (cx, plans) = (&self.node.cx, &self.node.plans);
         if plans.producer_of(name).is_some() {
-            plans.producers(name).all(|task| cx.is_closed(task)).then_some(Bar::Deleted)
+            let bar = if self.is_released(name) { Bar::Deleted } else { Bar::Gone };
+            plans.producers(name).all(|task| cx.is_closed(task)).then_some(bar)
         } else if plans.is_of_unmade_repeat(cx, name, true) || self.is_void(name) {
             None
         } else {

@@ -1,0 +1,125 @@
+//! What is stored after a release is not released, whatever its name.
+
+use corvid_core::ids::{NodeId, PlanId};
+use corvid_core::io::{Command, Event};
+use corvid_core::node::inspect::Bar;
+use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::time::SOL;
+
+use super::{near, pass};
+use crate::bench::{Bench, NODES};
+use crate::known_issues::isolate;
+use crate::{block, plan};
+
+const ROVER: usize = 5;
+
+/// `x/0` has been put, released with its prefix, and deleted.
+fn after_a_release() -> Bench {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(ROVER, "x/0", "old");
+    pass(&mut bench, 1);
+    bench.command(0, Command::Release { prefixes: vec!["x/".into()], names: vec![] }).unwrap();
+    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("x/0").is_none())));
+    bench
+}
+
+fn callers(bench: &Bench, name: &str) -> Vec<usize> {
+    (0..NODES).filter(|&it| bench.hosts[it].node.inspect(0).is_released(name)).collect()
+}
+
+fn evict(bench: &mut Bench, node: usize) {
+    for free_bytes in [0, 10_000_000_000] {
+        bench.handle(node, Event::Disk { metadata_bytes: 0, free_bytes });
+    }
+}
+
+fn submit(bench: &mut Bench, node: usize, block: BlockDef) -> (PlanId, PlanDef) {
+    let file = PlanDef { name: block.name[..1].into(), ..plan(2..5, vec![block]) };
+    (bench.submit(node, &file), file)
+}
+
+fn retire_landers(bench: &mut Bench) {
+    for lander in 0..2 {
+        isolate(bench, lander);
+        bench.command(2, Command::Retire(NodeId(lander as u16))).unwrap();
+    }
+    pass(bench, 1);
+}
+
+#[test]
+fn no_node_calls_later_data_released() {
+    let mut bench = after_a_release();
+    bench.put(ROVER, "x/2", "new");
+    submit(&mut bench, 0, block("x", 1, &["frame"], false));
+    for step in 0..4 {
+        match step {
+            1 => bench.put(0, "frame", "frame"),
+            2 => evict(&mut bench, ROVER),
+            3 => (0..NODES).for_each(|it| bench.restart(it, bench.hosts[it].disk.clone())),
+            _ => assert!(!bench.hosts[0].node.inspect(0).may_be_released("x/1"), "it has not run"),
+        }
+        pass(&mut bench, 1);
+        bench.wait(10 * SOL);
+        pass(&mut bench, 1);
+        for name in ["x/1", "x/2", "x/never"] {
+            assert_eq!(callers(&bench, name), [0; 0], "{name} at step {step}");
+        }
+        assert_eq!(callers(&bench, "x/0"), [0, 1, ROVER]);
+    }
+}
+
+#[test]
+fn data_that_is_put_again_after_its_release_is_not_released() {
+    let mut bench = after_a_release();
+    bench.put(ROVER, "x/0", "old");
+    pass(&mut bench, 1);
+    assert_eq!(callers(&bench, "x/0"), [0; 0]);
+}
+
+#[test]
+fn the_loss_of_later_data_reads_as_a_loss() {
+    let mut bench = after_a_release();
+    bench.put(ROVER, "x/1", "new");
+    pass(&mut bench, 2);
+    evict(&mut bench, ROVER);
+    retire_landers(&mut bench);
+    let view = bench.hosts[ROVER].node.inspect(0);
+    assert_eq!(["x/0", "x/1"].map(|name| view.lost_with(name).is_some()), [false, true]);
+}
+
+#[test]
+fn a_later_result_that_is_lost_is_not_blamed_on_the_release_and_a_revision_makes_it_again() {
+    let mut bench = after_a_release();
+    let (maker, file) = submit(&mut bench, 0, near(0, block("x", 1, &[], false)));
+    assert!(bench.run_until(|it| it.finals.len() == 1));
+    pass(&mut bench, 2);
+    (2..NODES).for_each(|it| evict(&mut bench, it));
+    retire_landers(&mut bench);
+    let (reader, _) = submit(&mut bench, 2, block("y", 1, &["x/1"], false));
+    let bar = |bench: &Bench| {
+        let view = bench.hosts[2].node.inspect(0);
+        view.with_suppliers(view.plan_state(reader).unwrap()).obstacle(0).map(|it| it.bar)
+    };
+    assert!(bench.run_until(|it| bar(it).is_some()));
+    assert_eq!(bar(&bench), Some(Bar::Gone));
+    bench.hosts[2].node.revise(bench.now, maker, file).unwrap();
+    assert!(bench.run_until(|it| it.accepted.len() == 3));
+}
+
+#[test]
+fn a_revision_on_a_node_without_a_copy_keeps_a_later_result() {
+    let mut bench = after_a_release();
+    let blocks = |arg: &str| {
+        let reader = BlockDef { args: vec![arg.into()], ..block("y", 1, &["x/1"], false) };
+        plan(0..4, vec![near(0, block("x", 1, &[], false)), near(0, reader)])
+    };
+    let id = bench.submit(0, &blocks("wrong"));
+    assert!(bench.run_until(|it| it.finals.len() == 2));
+    pass(&mut bench, 1);
+    evict(&mut bench, 4);
+    assert!(bench.hosts[4].node.locate("x/1").is_none());
+    bench.hosts[4].node.revise(bench.now, id, blocks("right")).unwrap();
+    pass(&mut bench, 4);
+    assert_eq!(bench.accepted.len(), 3, "only the reader runs again");
+}
