@@ -17,7 +17,8 @@ use crate::handle::{Handle, Stopped, on_disk};
 pub struct Put {
     pub name: String,
     pub bytes: StagedBytes,
-    pub priority: u8,
+    /// Without one, a repeat keeps the one that it has.
+    pub priority: Option<u8>,
     pub attributes: Vec<(String, String)>,
 }
 
@@ -46,10 +47,12 @@ impl Progress {
             Some(extent) if read != Some((extent, true)) => Self::Repeats(put, extent),
             _ => {
                 let Put { name, bytes, priority, attributes } = put;
-                let (blob, bytes) = (bytes.blob, store.hold(bytes));
-                Self::Done(
-                    node.command(now, Command::Put { name, bytes, blob, priority, attributes }),
-                )
+                let blob = bytes.blob;
+                let priority = node.inspect(now).priority_of_put(&name, blob, priority);
+                Self::Done(priority.and_then(|priority| {
+                    let bytes = store.hold(bytes);
+                    node.command(now, Command::Put { name, bytes, blob, priority, attributes })
+                }))
             }
         }
     }

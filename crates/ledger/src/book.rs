@@ -10,11 +10,11 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::ids::{PackId, TaskId};
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
-use crate::pack::Item;
 use crate::vault::{Entry, PackSet, Vault};
 
 /// No name can hold it. It begins the key of each line that is not of raw data, so that a search
@@ -41,6 +41,11 @@ pub enum Fact {
     Accepted(Box<Accepted>),
     /// The item was moved to this page's pack, and was born in that one.
     Born(PackId),
+    /// What its put on this node said besides the bytes, if that was not the default.
+    Given {
+        priority: u8,
+        attributes: Box<[(String, String)]>,
+    },
 }
 
 /// What comparing an accepted result takes.
@@ -100,7 +105,7 @@ impl Page {
     }
 
     /// Lines are kept in order.
-    fn facts_of(&self, name: &str) -> impl Iterator<Item = &Fact> {
+    pub fn facts_of(&self, name: &str) -> impl Iterator<Item = &Fact> {
         let first = self.0.partition_point(|line| *line.name < *name);
         self.0[first..].iter().take_while(move |line| *line.name == *name).map(|line| &line.fact)
     }
@@ -309,9 +314,13 @@ impl Register {
     }
 
     /// The packs through which a release can cover an item that lies in `pack`.
-    pub fn packs_of(&self, item: &Item, pack: PackId) -> impl Iterator<Item = PackId> + use<> {
-        let others = item.born.map(|born| self.kin(&item.name, born));
-        [pack].into_iter().chain(others.into_iter().flatten())
+    pub fn packs_of(
+        &self,
+        name: &str,
+        pack: PackId,
+        born: Option<PackId>,
+    ) -> SmallVec<[PackId; 1]> {
+        [pack].into_iter().chain(born.into_iter().flat_map(|born| self.kin(name, born))).collect()
     }
 
     /// The names under a prefix from `first` on, in order, with their packs.

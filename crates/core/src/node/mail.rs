@@ -114,11 +114,7 @@ impl Node {
     pub(super) fn post_letters(&mut self) {
         self.storage_mut().clear_spool();
         self.transport_mut().save_resume_points_in_time();
-        // A pack that has been posted may be stored without a word of it ever coming back.
-        if self.transport_mut().post_letters() {
-            self.storage_mut().link_ended();
-            self.settle();
-        }
+        self.transport_mut().post_letters();
     }
 
     /// What a correspondent is sent. `None` is everything.

@@ -123,7 +123,10 @@ impl Inspector<'_> {
         };
         let is_doubted = match plans.supplier(task.plan, &name) {
             maker if known.home != cx.me => maker.is_none() && self.lost_with(&name).is_some(),
-            Some(maker) => cx.is_closed(maker) && (self.may_be_released(&name) || self.lost_with(&name).is_some()),
+            Some(maker) => {
+                cx.is_closed(maker)
+                    && (self.may_be_released(&name) || self.lost_with(&name).is_some())
+            }
             None => {
                 plans.is_of_unmade_repeat(cx, &name, false)
                     || cx.ledger.retired().next().is_some() && may_be_lost()

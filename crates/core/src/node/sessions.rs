@@ -30,7 +30,6 @@ impl Node {
             self.work_mut().forget_earmarks(peer);
             self.acceptance_mut().review_all_panels();
             self.storage_mut().suspend_fetches(peer);
-            self.storage_mut().link_ended();
             self.deliver();
         }
     }
@@ -119,8 +118,6 @@ impl Node {
                     cell,
                 )
             }
-            Message::Inquiry(pack) => self.storage_mut().answer_inquiry(from, pack),
-            Message::Standing { pack, cell } => self.storage_mut().inquiry_answered(pack, cell),
             Message::Receipt { pack, outcome } => {
                 let earmarks = self.work.earmarks().get(&from);
                 let is_input = earmarks.is_some_and(|it| it.waiting_for(pack).is_some());

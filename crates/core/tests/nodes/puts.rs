@@ -1,5 +1,7 @@
 //! Putting the same bytes again, beside releases that the node may not have heard of.
 
+mod renewals;
+
 use corvid_core::ids::TaskId;
 use corvid_core::io::{Command, Event, Refusal, Staged};
 use corvid_core::pack::Blob;
@@ -42,15 +44,14 @@ fn a_put_that_is_repeated_while_its_copy_is_on_its_way_stores_nothing() {
 }
 
 #[test]
-fn a_put_that_is_repeated_in_every_cut_leaves_at_most_two_unsaved_copies() {
+fn a_put_that_is_repeated_in_every_cut_stores_nothing() {
     let mut bench = Bench::new();
-    for round in 0..5 {
-        let refusal = bench.try_put(ROVER, "raw/1", "one").err();
-        assert_eq!(refusal, (round >= 2).then(|| Refusal::Underway("raw/1".into())));
+    for _ in 0..5 {
+        put_again(&mut bench);
         bench.messages_of_a_meeting(ROVER, 0);
         bench.cut(ROVER, 0);
     }
-    assert_eq!(copies(&bench), 2);
+    assert_eq!(copies(&bench), 1);
 }
 
 #[test]
@@ -126,7 +127,9 @@ fn a_put_is_not_saved_on_the_word_of_a_copy_that_was_moved_before_it() {
     let mut bench = saved_beside_a_bad_sector();
     put_again(&mut bench);
     assert!(is_unsaved(&bench));
-    assert_eq!(bench.hosts[ROVER].node.inspect(0).copies("raw/1").len(), 3);
+    bench.drain();
+    assert!(!is_unsaved(&bench));
+    assert_eq!(bench.hosts[ROVER].node.inspect(0).copies("raw/1").len(), 2);
 }
 
 /// The lander stores the first copy, and releases it. The rover has heard of neither.

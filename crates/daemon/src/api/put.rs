@@ -15,7 +15,7 @@ use corvid_api::{
 use corvid_core::io::{Command, Reply};
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::node::inspect::Inspector;
-use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
+use corvid_core::plan::{MAX_PRIORITY, check_name};
 use corvid_store::{Error, StagedBytes, Store};
 use futures_util::{StreamExt, stream};
 
@@ -192,7 +192,6 @@ pub fn prepare(new: NewDataset, bytes: StagedBytes) -> (Put, Stored) {
     let NewDataset { name, priority, attributes } = new;
     let stored =
         Stored { name: name.clone(), hash: bytes.blob.hash.to_string(), size: bytes.blob.size };
-    let priority = priority.unwrap_or(DEFAULT_PRIORITY);
     (Put { name, bytes, priority, attributes: attributes.into_iter().collect() }, stored)
 }
 

@@ -65,10 +65,11 @@ impl From<NameError> for Refused {
 impl From<Refusal> for Refused {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::Full { .. } | Refusal::Underway(_) => Code::Full,
-            Refusal::NameTaken(_) | Refusal::OtherAttributes(_) | Refusal::Sealed { .. } => {
-                Code::NameTaken
-            }
+            Refusal::Full { .. } => Code::Full,
+            Refusal::NameTaken(_)
+            | Refusal::OtherAttributes(_)
+            | Refusal::HigherPriority(..)
+            | Refusal::Sealed { .. } => Code::NameTaken,
             Refusal::UnknownPlan(_) => Code::Unknown,
             Refusal::Incomplete { .. } => Code::Incomplete,
             Refusal::Unreadable(_) => Code::Damaged,

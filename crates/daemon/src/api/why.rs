@@ -465,7 +465,9 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
 
 fn about_trail(node: &Inspector, name: &str, trail: Trail) -> String {
     match trail {
-        Trail::Result { .. } if node.may_be_released(name) => "its bytes are not on this node".into(),
+        Trail::Result { .. } if node.may_be_released(name) => {
+            "its bytes are not on this node".into()
+        }
         Trail::Result { destinations, .. } if destinations.is_empty() => {
             "its bytes are on other nodes, and are sent only on request, as by `corvid get`".into()
         }

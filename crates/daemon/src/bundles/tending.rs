@@ -164,8 +164,9 @@ impl Tending {
             let bytes =
                 on_disk(u64::MAX, stage).await.inspect_err(|_| _ = self.sound.remove(&part))?;
             // It travels at the priority of the requests for it, and otherwise after all else.
-            for outcome in
-                handle.put(vec![Put { name, bytes, priority: 0, attributes: Vec::new() }]).await?
+            for outcome in handle
+                .put(vec![Put { name, bytes, priority: Some(0), attributes: Vec::new() }])
+                .await?
             {
                 outcome?;
             }

@@ -4,12 +4,16 @@
 //! highest two therefore never delete, however many nodes evict at once, and are all that needs
 //! remembering.
 
+mod renewals;
+
 use std::ops::Range;
 use std::thread::LocalKey;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use thin_vec::ThinVec;
 
+pub use self::renewals::Renewal;
 use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use super::{Ledger, Shard, ShardKey};
@@ -34,6 +38,8 @@ pub struct PackCell {
     /// A keeper has found that releases cover it, and that it waits only for sweeps which may never end.
     /// This changes no obligation. It only lets nodes put the pack out of mind.
     pub spent: bool,
+    /// In the order of their starts. A renewed pack is never spent.
+    pub renewals: ThinVec<Renewal>,
 }
 
 /// A [`PackCell`] as it is encoded. Up to disk format 1.5 the last byte was just `released`.
@@ -45,19 +51,26 @@ struct Encoded<T, A> {
     fate: Fate,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Fate {
     Kept,
     Released,
     Spent,
     Swept,
+    Renewed { released: bool, swept: bool, renewals: ThinVec<Renewal> },
 }
 
 impl Serialize for PackCell {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let unreleased = if self.spent { Fate::Spent } else { Fate::Kept };
         let released = if self.swept { Fate::Swept } else { Fate::Released };
-        let fate = if self.released { released } else { unreleased };
+        let fate = match self {
+            &Self { released, swept, ref renewals, .. } if !renewals.is_empty() => {
+                Fate::Renewed { released, swept, renewals: renewals.clone() }
+            }
+            _ if self.released => released,
+            _ => unreleased,
+        };
         Encoded { top: &self.top, arrivals: &self.arrivals, fate }.serialize(serializer)
     }
 }
@@ -65,8 +78,16 @@ impl Serialize for PackCell {
 impl<'de> Deserialize<'de> for PackCell {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Encoded { top, arrivals, fate } = Encoded::deserialize(deserializer)?;
-        let (swept, spent) = (fate == Fate::Swept, fate == Fate::Spent);
-        Ok(Self { top, arrivals, released: swept || fate == Fate::Released, swept, spent })
+        let cell = Self { top, arrivals, ..Self::default() };
+        Ok(match fate {
+            Fate::Kept => cell,
+            Fate::Released => Self { released: true, ..cell },
+            Fate::Spent => Self { spent: true, ..cell },
+            Fate::Swept => Self { released: true, swept: true, ..cell },
+            Fate::Renewed { released, swept, renewals } => {
+                Self { released: released || swept, swept, renewals, ..cell }
+            }
+        })
     }
 }
 
@@ -117,7 +138,8 @@ impl Lattice for PackCell {
         let second = all.into_iter().find(|token| Some(token.node) != first.map(|top| top.node));
         self.top = first.into_iter().chain(second).collect();
         join_sorted(&mut self.arrivals, &other.arrivals, |a| a.node, |a, b| *a = *b.max(a));
-        self.spent &= !self.released;
+        join_sorted(&mut self.renewals, &other.renewals, |it| it.id.start, Renewal::join);
+        self.spent &= !self.released && self.renewals.is_empty();
         if self.swept {
             self.arrivals = SmallVec::new();
         }
@@ -200,7 +222,9 @@ impl PackCell {
 
     /// The fact that marks the pack.
     pub fn release(&self, swept: bool) -> Self {
-        Self { top: self.top.clone(), released: true, swept, ..Self::default() }
+        let mut renewals = self.renewals.clone();
+        renewals.iter_mut().for_each(|it| it.is_ended = true);
+        Self { top: self.top.clone(), released: true, swept, renewals, ..Self::default() }
     }
 
     /// Whether a keeper has deleted it without hearing from every node. Something may then still hold
@@ -276,7 +300,8 @@ impl PackCell {
         silent: impl Fn(NodeId) -> bool,
     ) -> Option<[NodeId; 2]> {
         let is_other = |keeper| keeper != node || Bug::EvictOnStaleCount.is_planted();
-        let mut others = self.keepers().filter(|&keeper| is_other(keeper) && !silent(keeper));
+        let counts = |keeper| !silent(keeper) && self.is_confirmed_to(node, keeper);
+        let mut others = self.keepers().filter(|&keeper| is_other(keeper) && counts(keeper));
         (!self.is_unswept()).then_some([others.next()?, others.next()?])
     }
 

@@ -34,5 +34,5 @@ fn of_task(cell: &TaskCell) -> u32 {
 
 fn of_pack(cell: &PackCell) -> u32 {
     let moves = cell.top.iter().map(|token| 1 + token.number.min(100)).sum::<u32>();
-    moves + cell.arrivals.len().min(200) as u32
+    moves + (cell.arrivals.len() + cell.renewals.len()).min(200) as u32
 }

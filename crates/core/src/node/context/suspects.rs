@@ -112,7 +112,8 @@ impl Context {
 
     /// Every answer to whether data is saved rests on this.
     pub fn is_saved(&self, cell: &PackCell) -> bool {
-        self.live_keepers(cell).count() == 2
+        let confirms = |keeper| keeper != self.me && cell.is_confirmed_to(self.me, keeper);
+        self.live_keepers(cell).count() == 2 && self.live_keepers(cell).any(confirms)
     }
 
     /// Takes in what a peer has heard of the fleet's clocks. Tells whether a suspect is back.

@@ -38,7 +38,10 @@ pub struct Filter {
 
 impl Inspector<'_> {
     pub fn catalog(&self) -> Catalog {
-        let is_unsaved = |pack| self.is_unsaved(self.node.cx.ledger.pack(pack).map(|it| &**it));
+        let is_unsaved = |pack| {
+            let cell = self.node.cx.ledger.pack(self.node.storage.pack_behind(pack));
+            self.is_unsaved(cell.map(|it| &**it))
+        };
         let shelf = self.node.storage.shelf();
         let packs =
             shelf.packs().map(|stored| (stored.manifest.clone(), is_unsaved(stored.manifest.id)));
@@ -59,7 +62,8 @@ impl Inspector<'_> {
 
     /// Whether a pack with these tokens is short of a copy. A released one needs none.
     pub(super) fn is_unsaved(&self, tokens: Option<&PackCell>) -> bool {
-        tokens.is_none_or(|tokens| !tokens.released && !self.node.cx.is_saved(tokens))
+        let cx = &self.node.cx;
+        tokens.is_none_or(|it| (!it.released || it.is_renewed_by(cx.me)) && !cx.is_saved(it))
     }
 
     /// The raw data that is in doubt, whether or not it is here.

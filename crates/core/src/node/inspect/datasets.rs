@@ -6,12 +6,13 @@ use smallvec::SmallVec;
 
 use super::{Filter, Inspector};
 use crate::ids::{NameKey, NodeId, PackId, TaskId};
+use crate::io::Refusal;
 use crate::ledger::copies::{CopyToken, PackCell};
 use crate::ledger::task::{Marks, TaskCell, Withdrawal};
 use crate::node::Node;
 use crate::node::names::{Unreadable, maker};
 use crate::node::storage::Place;
-use crate::pack::{Extent, Item};
+use crate::pack::{Blob, Extent, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Firmness {
@@ -69,25 +70,27 @@ impl<'a> Inspector<'a> {
         copies
     }
 
-    /// Raw data that is put again is stored anew, and the older copy may be deleted at any time. So it
-    /// is as safe as the last put here if that has yet to be saved, or else as the copies that no
-    /// release covers.
-    fn recency(&self, Dataset { item, extent, tokens, .. }: &Dataset) -> u8 {
+    /// An older copy of raw data may be released out of this node's hearing. So the data is as safe as its
+    /// last put here if that has yet to be saved, or else as the copies that no release covers.
+    fn recency(&self, Dataset { item, extent, tokens, unsaved, .. }: &Dataset) -> u8 {
         let (cx, storage) = (&self.node.cx, &self.node.storage);
         let is_last_put = || !storage.has_made_since(cx, item, extent.pack);
-        let is_own = item.birth(extent.pack).start.node == cx.me;
+        let is_new = item.birth(extent.pack).start.node == cx.me && tokens.len() < 2;
+        let is_renewed =
+            || self.tokens_of(item, extent.pack).is_some_and(|it| it.is_renewed_by(cx.me));
         match item.is_raw() {
             true if storage.dooms_item(cx, item, extent.pack) => 0,
-            true if is_own && tokens.len() < 2 && is_last_put() => 2,
+            true if (is_new || *unsaved && is_renewed()) && is_last_put() => 2,
             _ => 1,
         }
     }
 
     /// The tokens of the item's pack, or of another that has the same put and has come further.
     fn tokens_of(&self, item: &Item, pack: PackId) -> Option<&'a PackCell> {
-        let cx = &self.node.cx;
+        let (cx, pack) = (&self.node.cx, self.node.storage.pack_behind(pack));
         let cell = |pack| cx.ledger.pack(pack).map(|cell| &**cell);
-        if cell(pack).is_some_and(PackCell::was_saved) || !item.is_raw() || cx.book.is_empty() {
+        let speaks = |cell: &PackCell| cell.was_saved() || cell.is_renewed_by(cx.me);
+        if cell(pack).is_some_and(speaks) || !item.is_raw() || cx.book.is_empty() {
             return cell(pack);
         }
         let mut kin = cx.book.kin(&item.name, item.birth(pack)).into_iter().filter_map(cell);
@@ -128,7 +131,12 @@ impl<'a> Inspector<'a> {
         for copy in self.copies(name) {
             match distinct.iter_mut().find(|kept| kept.item.blob.hash == copy.item.blob.hash) {
                 // Another run's copy keeps the same bytes just as well.
-                Some(kept) => kept.unsaved &= kept.item.is_raw() || copy.unsaved || copy.released,
+                Some(kept) => {
+                    kept.unsaved &= kept.item.is_raw() || copy.unsaved || copy.released;
+                    if self.recency(&copy) > 0 && copy.item.is_raw() {
+                        kept.priority = kept.priority.max(copy.priority);
+                    }
+                }
                 None => distinct.push(copy),
             }
         }
@@ -271,6 +279,16 @@ impl<'a> Inspector<'a> {
         let cx = &self.node.cx;
         let free = self.node.storage.room_for_raw(cx, cx.full_size(size)) / cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
+    }
+
+    /// The priority that a put gets, given the one that it asks for, if any.
+    pub fn priority_of_put(
+        &self,
+        name: &str,
+        blob: Blob,
+        given: Option<u8>,
+    ) -> Result<u8, Refusal> {
+        self.node.storage.priority_of_put(&self.node.cx, name, blob, given)
     }
 
     /// Whether the dataset is here only until a client has read it.

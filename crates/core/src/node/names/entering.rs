@@ -10,8 +10,8 @@ use crate::ids::PackId;
 use crate::io::Write;
 use crate::ledger::rolls::Fingerprint;
 use crate::node::access::{Lookup, NamesMut};
-use crate::pack::Manifest;
-use crate::plan::Plan;
+use crate::pack::{Manifest, Origin};
+use crate::plan::{DEFAULT_PRIORITY, Plan};
 use crate::planted::Bug;
 use crate::record::Record;
 use crate::vault::Entry;
@@ -68,6 +68,7 @@ impl NamesMut<'_> {
             }
         }
         self.post_deleted(pack, &lines);
+        lines.extend(given(pack).filter(|_| pack.id.start.node == me));
         lines.extend(births(pack));
         if is_scribe {
             self.names.copying.take_charge(pack.id);
@@ -103,4 +104,16 @@ fn births(pack: &Manifest) -> impl Iterator<Item = Line> {
     pack.items
         .iter()
         .filter_map(|it| Some(Line { name: it.name.clone(), fact: Fact::Born(it.born?) }))
+}
+
+/// With these, a put of the same data can be told for a repeat.
+fn given(pack: &Manifest) -> impl Iterator<Item = Line> {
+    let priority = pack.label.priority;
+    pack.items.iter().filter_map(move |item| match &item.origin {
+        Origin::Raw { attributes } if priority != DEFAULT_PRIORITY || !attributes.is_empty() => {
+            let fact = Fact::Given { priority, attributes: attributes.clone() };
+            Some(Line { name: item.name.clone(), fact })
+        }
+        _ => None,
+    })
 }

@@ -137,7 +137,7 @@ impl StorageMut<'_> {
         Some(manifest)
     }
 
-    /// Deletes an open pack of which every item is in another, so that no name has left.
+    /// Deletes an open pack of which every item is saved in another, so that nothing is to be booked or sought.
     pub(super) fn unshelve_unseen(&mut self, pack: PackId) {
         let is_open = self.storage.packing.open_packs().any(|open| open == pack);
         assert!(is_open, "pack {pack} is closed, so a peer may count on it");

@@ -73,28 +73,37 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Whether something is known to need an item of this marked pack, which no unmarked pack here has.
+    /// Whether something is known to need an item of this marked pack, which no unmarked pack here has,
+    /// or it was renewed out of the marker's hearing.
     pub(super) fn is_wanted_after_all(&self, pack: &Manifest, cell: &PackCell) -> bool {
         let (shelf, ledger, pinning) = (&self.storage.shelf, &self.cx.ledger, self.pinning_nodes());
         let is_awaited = (self.storage.addressees(self.cx, pack).into_iter())
             .any(|node| cell.was_denied_to(node) && !self.cx.is_retired(node));
-        pack.items.iter().any(|item| {
-            let name = NameKey::of(&item.name);
-            let stands_in = |place| {
-                let other = shelf.item(place);
-                (other.blob, other.task()) == (item.blob, item.task())
-                    && ledger.pack(shelf.pack_at(place).manifest.id).is_none_or(|it| !it.released)
-            };
-            let task = item.task().filter(|it| self.cx.sync.takes_plan(it.plan));
-            let task = task.and_then(|task| ledger.task(task));
-            (is_awaited && task.is_none_or(|it| it.closed)
-                || cell.is_unswept() && task.is_some_and(|it| may_run(it))
-                || pinning.iter().any(|&node| ledger.is_pinned(node, name))
-                || self
-                    .plans
-                    .is_open_input(self.cx, &item.name, |plan| self.cx.sync.takes_plan(plan)))
-                && !shelf.usable(name).any(stands_in)
-        })
+        let me = self.cx.me;
+        let has_answered_for_it = cell.is_renewed_by(me) || cell.kept_by(me);
+        let is_renewed = has_answered_for_it
+            && cell.standing_renewals().next().is_some()
+            && pack.items.iter().any(|item| !self.storage.dooms_item(self.cx, item, pack.id));
+        is_renewed
+            || pack.items.iter().any(|item| {
+                let name = NameKey::of(&item.name);
+                let stands_in = |place| {
+                    let other = shelf.item(place);
+                    (other.blob, other.task()) == (item.blob, item.task())
+                        && ledger
+                            .pack(shelf.pack_at(place).manifest.id)
+                            .is_none_or(|it| !it.released)
+                };
+                let task = item.task().filter(|it| self.cx.sync.takes_plan(it.plan));
+                let task = task.and_then(|task| ledger.task(task));
+                (is_awaited && task.is_none_or(|it| it.closed)
+                    || cell.is_unswept() && task.is_some_and(|it| may_run(it))
+                    || pinning.iter().any(|&node| ledger.is_pinned(node, name))
+                    || self
+                        .plans
+                        .is_open_input(self.cx, &item.name, |plan| self.cx.sync.takes_plan(plan)))
+                    && !shelf.usable(name).any(stands_in)
+            })
     }
 
     fn pinning_nodes(&self) -> Vec<NodeId> {

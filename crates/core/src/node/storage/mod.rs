@@ -18,13 +18,13 @@ mod relayed;
 mod released;
 mod releases;
 mod repairs;
+mod repeats;
 mod reservations;
 mod room;
 mod runway;
 mod shelf;
 mod shortage;
 mod spool;
-mod standby;
 mod stowed;
 mod stowing;
 mod upkeep;
@@ -58,6 +58,7 @@ pub struct Storage {
     stowing: Stowing,
     repairs: Repairs,
     packing: Packing,
+    repeats: repeats::Repeats,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
     queue: reservations::Queue,
@@ -79,6 +80,7 @@ impl Storage {
             stowing: Stowing::default(),
             repairs: Repairs::default(),
             packing: Packing::default(),
+            repeats: repeats::Repeats::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
             queue: reservations::Queue::default(),

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Storage;
+use super::repeats::{Admission, Earlier};
 use super::room::Tenant;
-use crate::ids::{NameKey, NodeId, PackId};
+use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
@@ -17,11 +18,8 @@ use crate::policy;
 use crate::policy::Usage;
 use crate::record::Record;
 use crate::time::Millis;
-use crate::vault::PackSet;
 
 pub const PACK_ITEMS: usize = 512;
-/// Repeats of one put may take the room of this many copies that cannot be deleted.
-const UNSAVED_COPIES: usize = 2;
 
 #[derive(Debug, Default)]
 pub struct Packing {
@@ -30,11 +28,6 @@ pub struct Packing {
     pub(super) close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
-    /// The packs of this start that no peer can have stored without saying so, since no link has ended
-    /// with them closed. Another node's release covers only packs that it knew to be saved.
-    unshared: PackSet,
-    /// For each pack that has had a [standby](super::standby), how many answers are yet to come.
-    pub(super) inquiries: BTreeMap<PackId, usize>,
 }
 
 impl Packing {
@@ -52,7 +45,7 @@ impl Packing {
     }
 
     /// The pack of which this one is the standby.
-    fn first_of(&self, standby: PackId) -> Option<PackId> {
+    pub(super) fn first_of(&self, standby: PackId) -> Option<PackId> {
         self.open.iter().find_map(|(stream, &open)| match *stream {
             Stream::Standby(first) if open == standby => Some(first),
             _ => None,
@@ -70,7 +63,7 @@ pub(super) enum Stream {
         to: Vec<NodeId>,
         grade: u64,
     },
-    /// Repeated puts of what is in this pack.
+    /// [Repeated](super::repeats) puts of what is in this pack, which has left.
     Standby(PackId),
     /// What is moved out of this rotten pack. A pack goes only once all of it is released, so other
     /// data would keep these from their release.
@@ -81,16 +74,6 @@ impl Stream {
     fn is_standby(&self) -> bool {
         matches!(self, Self::Standby(_))
     }
-}
-
-/// What a put takes.
-#[derive(Clone, Copy)]
-enum Admission {
-    Store,
-    /// A copy in the standby of this pack.
-    StandBy(PackId),
-    /// Nothing: its bytes are in this pack, which no release can cover.
-    Had(PackId),
 }
 
 /// An item of a pack that an earlier start left open.
@@ -109,27 +92,12 @@ impl Storage {
 
     /// The same, of an item that need not be here.
     pub fn dooms(&self, cx: &Context, name: &str, pack: PackId, born: Option<PackId>) -> bool {
-        let kin = born.into_iter().flat_map(|born| cx.book.kin(name, born));
-        [pack].into_iter().chain(kin).any(|pack| self.releases.dooms(cx, name, pack))
+        self.releases.dooms_among(cx, name, &cx.book.packs_of(name, pack, born))
     }
 
-    /// Whether the item is sure to have been put here again since it was born, and no known release
-    /// covers that copy. Starts have no order, and packs of two priorities fill side by side.
-    pub fn has_made_since(&self, cx: &Context, item: &Item, pack: PackId) -> bool {
-        let Some(old) = self.shelf.get(pack) else { return false };
-        let birth = item.birth(pack);
-        self.shelf.usable(NameKey::of(&item.name)).any(|place| {
-            let Manifest { id, label, .. } = &*self.shelf.pack_at(place).manifest;
-            let other = self.shelf.item(place);
-            let theirs = other.birth(*id);
-            let is_later = match theirs.start == birth.start {
-                true => theirs.seq > birth.seq && label.priority == old.manifest.label.priority,
-                false => theirs.start == cx.start,
-            };
-            is_later
-                && (other.blob, &other.origin) == (item.blob, &item.origin)
-                && !self.dooms_item(cx, other, *id)
-        })
+    /// The pack whose tokens speak for what lies in this one.
+    pub fn pack_behind(&self, pack: PackId) -> PackId {
+        self.packing.first_of(pack).unwrap_or(pack)
     }
 }
 
@@ -142,15 +110,13 @@ impl StorageMut<'_> {
         priority: u8,
         attributes: Vec<(String, String)>,
     ) -> Result<(), Refusal> {
-        let admission = self
-            .origin_of_put(&name, blob, attributes)
-            .and_then(|origin| Ok((self.admit_raw(&name, blob, priority)?, origin)));
-        let Ok((admission @ (Admission::Store | Admission::StandBy(_)), origin)) = admission else {
+        let admitted = self.admit_raw(&name, blob, priority, attributes);
+        let Ok((admission @ (Admission::Store | Admission::StandBy(_)), origin, priority)) =
+            admitted
+        else {
             self.cx.effect(Effect::Discard(bytes));
-            if let (Admission::Had(pack), _) = admission?
-                && let Some(first) = self.storage.packing.first_of(pack)
-            {
-                self.inquire_after(first);
+            if let (Admission::Renew(pack), ..) = admitted? {
+                self.renew(pack);
             }
             return Ok(());
         };
@@ -158,7 +124,7 @@ impl StorageMut<'_> {
         let label = Label { to: Vec::new(), priority, due: None };
         if let Admission::StandBy(first) = admission {
             self.add_to_open(&Stream::Standby(first), item, label, bytes);
-            self.inquire_after(first);
+            self.renew(first);
         } else {
             self.append(item, label, bytes);
         }
@@ -171,28 +137,31 @@ impl StorageMut<'_> {
         name: &str,
         blob: Blob,
         given: Vec<(String, String)>,
+        earlier: &[Earlier],
     ) -> Result<Origin, Refusal> {
-        let copies = self.unreleased_copies(name).map(|(_, item)| item);
-        let mut copies = copies.filter(|item| item.is_raw() && item.blob == blob).peekable();
-        if copies.peek().is_none() {
-            return Ok(Origin::Raw { attributes: given.into() });
+        let here =
+            Vec::from_iter(self.unreleased_copies(name).filter_map(
+                |(_, item)| match &item.origin {
+                    Origin::Raw { attributes } if item.blob == blob => Some(attributes),
+                    _ => None,
+                },
+            ));
+        let mut known = earlier.iter().map(|it| &it.attributes).chain(here.iter().copied());
+        match known.find(|attributes| given.iter().all(|pair| attributes.contains(pair))) {
+            Some(attributes) => Ok(Origin::Raw { attributes: attributes.clone() }),
+            None if here.is_empty() => Ok(Origin::Raw { attributes: given.into() }),
+            None => Err(Refusal::OtherAttributes(name.into())),
         }
-        let has_all = |item: &&Item| match &item.origin {
-            Origin::Raw { attributes } => given.iter().all(|pair| attributes.contains(pair)),
-            _ => false,
-        };
-        let origin = copies.find(has_all).map(|item| item.origin.clone());
-        origin.ok_or_else(|| Refusal::OtherAttributes(name.into()))
     }
 
-    /// Whether the pack was made here, and is not known to have had a second keeper.
-    pub(super) fn is_unsaved(&self, pack: PackId) -> bool {
-        pack.start.node == self.cx.me && self.cx.ledger.pack(pack).is_none_or(|it| !it.was_saved())
-    }
-
-    /// Makes room for a raw dataset, or finds that the same bytes are here where no release can cover
-    /// them. Any pack that a peer has stored may have been released out of this node's hearing.
-    fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<Admission, Refusal> {
+    /// Makes room for a raw dataset, unless an earlier put stands for it. Gives its origin and priority too.
+    fn admit_raw(
+        &mut self,
+        name: &str,
+        blob: Blob,
+        priority: u8,
+        attributes: Vec<(String, String)>,
+    ) -> Result<(Admission, Origin, u8), Refusal> {
         check_name(name)?;
         check_priority(priority)?;
         if blob.is_empty_result() {
@@ -200,50 +169,30 @@ impl StorageMut<'_> {
                 "{name} has the bytes that mark an empty result, so no task would read it"
             )));
         }
-        let key = NameKey::of(name);
-        let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
-        let unsaved = || raw().map(|(pack, _)| pack).filter(|&it| self.is_unsaved(it));
-        let stands_for_it = |&(pack, item): &(PackId, &Item)| {
-            // A release of the pack in which it was born would cover a moved item.
-            item.born.is_none()
-                && self.is_unsaved(pack)
-                && self.storage.packing.unshared.contains(pack)
-                && !self.storage.has_made_since(self.cx, item, pack)
+        let earlier = self.storage.earlier_puts(self.cx, name, blob);
+        let origin = self.origin_of_put(name, blob, attributes, &earlier)?;
+        let priority = earlier.iter().map(|it| it.priority).fold(priority, u8::max);
+        let admission = self.admission_of((name, &origin, priority), &earlier);
+        let has_raw = self.unreleased_copies(name).any(|(_, item)| item.is_raw());
+        let is_taken = match self.lookup().locate(name) {
+            Some((known, _)) => {
+                known.blob != blob || !has_raw && self.plans.producer_of(name).is_some()
+            }
+            None => self.plans.producer_of(name).is_some() || self.lookup().contradicts(name, blob),
         };
-        let standing = raw().filter(stands_for_it).map(|(pack, _)| pack).max();
-        let admission = match standing {
-            Some(pack) if self.fetchers_of(pack).next().is_some() => Admission::StandBy(pack),
-            Some(pack) => Admission::Had(pack),
-            None => Admission::Store,
-        };
-        match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
-            Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
-            Some(_) if matches!(admission, Admission::Had(_)) => return Ok(admission),
-            Some(_) if standing.is_some() => {}
-            Some(_) if self.plans.producer_of(name).is_some() && raw().next().is_none() => {
-                return Err(Refusal::NameTaken(name.into()));
-            }
-            Some(_) if unsaved().count() >= UNSAVED_COPIES => {
-                return Err(Refusal::Underway(name.into()));
-            }
-            Some(_) => {}
-            None if self.plans.producer_of(name).is_some()
-                || self.lookup().contradicts(name, blob) =>
-            {
-                return Err(Refusal::NameTaken(name.into()));
-            }
-            None => {}
-        }
-        if let Some(prefix) = self.lookup().sealed_out(name)
+        if is_taken {
+            return Err(Refusal::NameTaken(name.into()));
+        } else if let Some(prefix) = self.lookup().sealed_out(name)
             && self.unreleased_copies(name).next().is_none()
         {
             return Err(Refusal::Sealed { name: name.into(), prefix: prefix.into() });
         }
-        let needed = self.cx.full_size(blob.size);
-        match self.make_room(needed, Tenant::Instrument) {
-            Ok(()) => Ok(admission),
-            Err(free) => Err(Refusal::Full { name: name.into(), needed, free }),
+        if matches!(admission, Admission::Store | Admission::StandBy(_)) {
+            let needed = self.cx.full_size(blob.size);
+            let refusal = |free| Refusal::Full { name: name.into(), needed, free };
+            self.make_room(needed, Tenant::Instrument).map_err(refusal)?;
         }
+        Ok((admission, origin, priority))
     }
 
     /// Adds a dataset that was made here to the open pack of its stream.
@@ -304,9 +253,7 @@ impl StorageMut<'_> {
         let of_results = label.is_results();
         let start = if of_results { self.cx.start.twin() } else { self.cx.start };
         let next = &mut self.storage.packing.next_seqs[usize::from(of_results)];
-        let pack = PackId { start, seq: std::mem::replace(next, *next + 1) };
-        self.storage.packing.unshared.insert(pack);
-        pack
+        PackId { start, seq: std::mem::replace(next, *next + 1) }
     }
 
     fn open_pack(&mut self, stream: &Stream, label: &Label) -> PackId {
@@ -335,15 +282,6 @@ impl StorageMut<'_> {
         self.cx.signal(Signal::PackClosed(manifest.clone()));
         self.cx.write(Write::Put(Record::Pack(manifest)));
         self.review_pack(pack, true);
-    }
-
-    /// The last acknowledgments on a link can be lost with it.
-    pub fn link_ended(&mut self) {
-        self.close_those(Stream::is_standby);
-        let Packing { unshared, open, inquiries, .. } = &mut self.storage.packing;
-        inquiries.clear();
-        *unshared = PackSet::default();
-        unshared.extend(open.values().copied());
     }
 
     /// A standby stays open.
@@ -425,8 +363,6 @@ impl StorageMut<'_> {
         let Some(manifest) = manifest.filter(|it| index < it.items.len()) else {
             return self.cx.effect(Effect::Discard(bytes));
         };
-        // A release of the new pack would cover a put that rested on the old.
-        self.storage.packing.unshared.remove(pack);
         let item = manifest.items[index].moved_from(pack);
         self.append_from(Some(pack), item, manifest.label.clone(), bytes);
     }

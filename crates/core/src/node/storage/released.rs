@@ -14,7 +14,7 @@ use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::node::context::Context;
 use crate::node::work::logged_task;
-use crate::pack::{Item, Manifest};
+use crate::pack::Manifest;
 use crate::planted::Bug;
 
 /// A release builds on an earlier one if that leaves at most one in this many of its horizon's starts.
@@ -122,13 +122,32 @@ impl Released {
 
     /// The rank of the release after which all of the pack was released, if it is.
     pub fn rank_of_pack(&self, cx: &Context, pack: &Manifest) -> Option<u32> {
-        pack.items.iter().try_fold(0, |rank, item| Some(self.rank_of(cx, item, pack.id)?.max(rank)))
+        pack.items.iter().try_fold(0, |rank, item| {
+            let packs = cx.book.packs_of(&item.name, pack.id, item.born);
+            Some(self.rank_of(cx, &item.name, &packs, |_| None)?.max(rank))
+        })
     }
 
-    /// The rank of the first release that covers the item, in this pack or in one that it came from.
-    fn rank_of(&self, cx: &Context, item: &Item, pack: PackId) -> Option<u32> {
-        let covers = |entry: &&Entry| cx.book.packs_of(item, pack).any(|pack| entry.covers(pack));
-        self.of(&item.name).filter(covers).map(|entry| entry.rank).min()
+    /// The rank from which releases cover an item in the first of these packs, all of which have held it.
+    /// One that covers only another of them must have heard of the renewals of all.
+    pub fn rank_of(
+        &self,
+        cx: &Context,
+        name: &str,
+        packs: &[PackId],
+        rank_without_release: impl Fn(PackId) -> Option<u32>,
+    ) -> Option<u32> {
+        let first = |id| self.of(name).filter(|it| it.covers(id)).map(|it| it.rank).min();
+        let rank_among = |packs: &[PackId]| {
+            let ranks =
+                packs.iter().filter_map(|&it| first(it).or_else(|| rank_without_release(it)));
+            let rank = ranks.min()?;
+            let cells = packs.iter().filter_map(|&it| cx.ledger.pack(it));
+            let mut renewals = cells.flat_map(|cell| cell.standing_renewals());
+            renewals.try_fold(rank, |rank, it| Some(first(it.id)?.max(rank)))
+        };
+        let through_kin = (packs.len() > 1).then(|| rank_among(packs)).flatten();
+        rank_among(&packs[..1]).into_iter().chain(through_kin).min()
     }
 
     /// The shard for a new release. It builds on the nearest known one, if that is much smaller.
@@ -147,10 +166,6 @@ impl Released {
     /// Whether a release matches the name, whichever packs it covers.
     pub fn matches(&self, name: &str) -> bool {
         self.of(name).next().is_some()
-    }
-
-    pub fn covers(&self, name: &str, pack: PackId) -> bool {
-        self.of(name).any(|entry| entry.covers(pack))
     }
 
     /// A failed run's log goes with its task.
@@ -176,7 +191,7 @@ mod tests {
     }
 
     fn covered(released: &Released) -> Vec<u32> {
-        (0..400).filter(|&seq| released.covers("raw/x", pack(seq))).collect()
+        (0..400).filter(|&seq| released.of("raw/x").any(|it| it.covers(pack(seq)))).collect()
     }
 
     fn release_of(heard: &[u32]) -> ExactRelease {

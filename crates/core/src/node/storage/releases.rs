@@ -98,7 +98,14 @@ impl Releases {
 
     /// Whether this copy of the name is known to be due for deletion.
     pub fn dooms(&self, cx: &Context, name: &str, pack: PackId) -> bool {
-        self.known.covers(name, pack) || cx.ledger.pack(pack).is_some_and(|cell| cell.released)
+        self.dooms_among(cx, name, &[pack])
+    }
+
+    /// The same, of the copy in the first of the packs that have held one item.
+    pub(super) fn dooms_among(&self, cx: &Context, name: &str, packs: &[PackId]) -> bool {
+        // A mark can get here before its release.
+        let marked = |pack| cx.ledger.pack(pack).filter(|it| it.released).map(|_| u32::MAX);
+        self.known.rank_of(cx, name, packs, marked).is_some()
     }
 
     /// The rank of the release after which all of the pack was released, if it is.

@@ -23,11 +23,14 @@ impl StorageMut<'_> {
 
     pub fn packs_changed(&mut self, series: SeriesId, seqs: Range<u32>) {
         let pack = |seq| PackId { start: series.start, seq };
-        let mut owed = Vec::new();
+        let (mut owed, mut renewed) = (Vec::new(), Vec::new());
         for (seqs, cell) in
             self.cx.ledger.series(series).iter().flat_map(|runs| runs.within(seqs.clone()))
         {
             self.storage.repairs.losses.review(self.cx.me, series.start, seqs.clone(), cell);
+            if cell.standing_renewals().next().is_some() {
+                renewed.extend(seqs.clone().map(pack));
+            }
             let arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
             if !cell.released && (arrived || cell.kept_by(self.cx.me)) {
                 // The ledger says that these are here. After a wipe or a rollback they may not be.
@@ -41,6 +44,9 @@ impl StorageMut<'_> {
         }
         for (pack, fact) in owed {
             self.cx.ledger.add_to_pack(pack, fact);
+        }
+        for pack in renewed {
+            self.review_renewed(pack);
         }
         self.recheck_among(series.start, seqs.clone());
         let stored: SmallVec<[_; 8]> = self.storage.shelf.packs_of(series.start, seqs).collect();
@@ -107,6 +113,7 @@ impl StorageMut<'_> {
         self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();
+        self.review_standbys();
         self.review_holds();
         self.declare_spent();
         self.evict_spent_copies();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 
 use crate::ids::{NodeId, PackId, StartId};
-use crate::ledger::copies::PackCell;
+use crate::ledger::copies::{PackCell, Renewal};
 use crate::ledger::decrees::ExactRelease;
 use crate::ledger::runs::Shared;
 use crate::ledger::saved::SavedPacks;
@@ -29,18 +29,23 @@ fn by_start(
 ) -> BTreeMap<StartId, Packs> {
     let mut starts = BTreeMap::<_, Packs>::new();
     ledger.visit_packs(|start, seqs, cell| {
-        let packs = starts.entry(start).or_default();
-        if cell.top.len() > 1 || counts_unsaved(start.node) {
-            packs.saved.insert(seqs);
+        let mut note = |start, seqs: Option<_>| {
+            let packs = starts.entry(start).or_default();
+            packs.saved.extend(seqs);
+            packs.is_any_unreleased |= !cell.is_released_or_spent();
+            packs.is_spoken_for |= speaks_for(cell);
+        };
+        note(start, (cell.top.len() > 1 || counts_unsaved(start.node)).then_some(seqs));
+        // A start's earlier renewals all came before this one, whether or not they are known here.
+        for Renewal { id, .. } in &cell.renewals {
+            note(id.start, Some(0..id.seq.saturating_add(1)));
         }
-        packs.is_any_unreleased |= !cell.is_released_or_spent();
-        packs.is_spoken_for |= speaks_for(cell);
     });
     starts
 }
 
 /// A release of no names yet, that covers the packs that this ledger tells of. It leaves out the starts
-/// whose packs are all released, and other nodes' unsaved packs, which may stand for a later put too.
+/// whose packs are all released, and other nodes' unsaved packs.
 pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
     let mut starts = by_start(ledger, |_| false, |maker| maker == me);
     for (start, told) in ledger.saved_packs().filter(|(_, told)| !told.are_gone()) {

@@ -14,19 +14,16 @@ use crate::time::{SECOND, SOL};
 use crate::wire::Message;
 
 impl TransportMut<'_> {
-    /// Call when every change of the ledger has been acted on. Tells whether a pack was consigned.
-    pub fn post_letters(&mut self) -> bool {
-        let mut has_consigned = false;
+    /// Call when every change of the ledger has been acted on.
+    pub fn post_letters(&mut self) {
         for to in Vec::from_iter(self.transport.passes.keys().copied()) {
             let correspondent = self.correspondent(to);
             if let Some(rate) = correspondent.bytes_per_s.filter(|_| correspondent.can_post)
                 && let Some(letter) = self.write_letter(to, rate)
             {
-                has_consigned |= letter.consigned().next().is_some();
                 self.cx.effect(Effect::Mail(MailEffect::Post(to, letter.into())));
             }
         }
-        has_consigned
     }
 
     fn write_letter(&mut self, to: NodeId, rate: u64) -> Option<Letter> {
