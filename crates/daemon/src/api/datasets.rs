@@ -76,6 +76,7 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
         source: source.map(|id| view::peer(node, id)),
         destinations: destinations.into_iter().map(|id| view::peer(node, id)).collect(),
         released,
+        may_be_gone,
         still_arriving: (may_be_gone || lost_with.is_some()) && node.is_arriving(name),
         lost_with,
         saved: saved.map(|(hash, keepers)| SavedElsewhere {

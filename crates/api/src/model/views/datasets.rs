@@ -83,9 +83,12 @@ pub struct Elsewhere {
     pub source: Option<Peer>,
     /// The nodes to which the result is sent.
     pub destinations: Vec<Peer>,
-    /// It may be gone from all nodes.
+    /// Releases cover every copy that the answering node knows of.
     pub released: bool,
-    /// Though it was released or lost, a peer is sending it to the answering node.
+    /// It is released, or a release matches its name and the node cannot tell which came first.
+    #[serde(default)]
+    pub may_be_gone: bool,
+    /// Though it may be gone or was lost, a peer is sending it to the answering node.
     #[serde(default)]
     pub still_arriving: bool,
     /// Present for raw data that was put on the answering node, and that two others now keep.

@@ -81,7 +81,7 @@ async fn may_all_be_gone(client: &Client, names: &[String], stale: bool) -> anyh
         let found = client.lookup(&Lookup { names: names.to_vec(), stale }).await?.answer;
         let mut trails = found.into_iter().map(|binding| binding.elsewhere);
         if !trails.all(|it| {
-            it.is_some_and(|it| (it.released || it.lost_with.is_some()) && !it.still_arriving)
+            it.is_some_and(|it| (it.may_be_gone || it.lost_with.is_some()) && !it.still_arriving)
         }) {
             return Ok(false);
         }
