@@ -240,8 +240,8 @@ fn data_that_has_drained_and_left_is_known_to_be_saved_until_a_keeper_is_lost() 
 
 #[test]
 fn a_name_that_is_stored_twice_is_one_dataset_in_memory_and_stowed() -> Outcome {
-    let (mut world, nodes @ [rover, lander, _]) = drained_and_cut_off("")?;
-    world.put_now(rover, "raw/0", 200 * MB)?;
+    let (mut world, nodes @ [_, lander, _]) = drained_and_cut_off("")?;
+    world.put_now(lander, "raw/0", 200 * MB)?;
     world.connect_all(&nodes, FAST);
     for in_memory in [2, 0] {
         assert!(world.wait_for(9 * HOUR, |it| inspect(it, lander).items_in_memory() == in_memory)?);
