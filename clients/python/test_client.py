@@ -130,6 +130,15 @@ class ClientTest(unittest.TestCase):
         good["args"] = ["--reverse"]
         self.node.revise("fix", plan)
         self.assertTrue(self.node.get("fix/a").revised)
+        late = {**good, "name": "fix/late", "inputs": ["fix/a"]}
+        self.node.submit({"name": "behind", "tasks": [late]})
+        self.assertEqual(self.node.wait("behind", timeout=60)["outdated"], 1)
+        self.assertTrue(self.node.get("fix/late").outdated)
+        event = next(it for it in self.node.feed() if it["name"] == "fix/late")
+        self.assertEqual((event["outdated"], event["revised"]), (True, False))
+        self.node.revise("behind", {"name": "behind", "tasks": [late]})
+        status = self.node.wait("behind", latest=True, timeout=60)
+        self.assertEqual((status["outdated"], status["replaced"]), (0, 0))
 
     def test_a_closed_gate_gives_an_empty_result(self):
         for site, clay in [("ridge", b"0.1"), ("crater", b"0.9"), ("dunes", b"0.2")]:

@@ -210,6 +210,7 @@ class Client:
             withdrawn=headers["corvid-withdrawn"] == "true",
             flagged=headers.get("corvid-flagged") == "true",
             uncompared=headers.get("corvid-uncompared") == "true",
+            outdated=headers.get("corvid-outdated") == "true",
             edition=edition,
             revised=self.latest(plain) != plain
             if edition
@@ -323,7 +324,8 @@ class Client:
         node = self._within(timeout)
         before = None
         for _ in _attempts(timeout, f"plan {plan} is not {until}"):
-            if view := node._unless_early("GET", "status", {"plan": plan}):
+            query = {"plan": plan, "latest": latest}
+            if view := node._unless_early("GET", "status", query):
                 status: PlanStatus = view["answer"]
                 stuck = None
                 if latest:

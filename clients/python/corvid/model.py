@@ -136,6 +136,8 @@ class PlanStatus(TypedDict):
     counts: Counts
     flagged: int
     withdrawn: int
+    replaced: int
+    outdated: int
     marked: int
     overridden: int
     late: int
@@ -144,6 +146,7 @@ class PlanStatus(TypedDict):
     holders: list[Holding]
     local_on: list[Holding]
     revises: str | None
+    edition_of: str | None
     revised: bool
 
 
@@ -222,6 +225,12 @@ class Measured(TypedDict):
     output_bytes: Figures
 
 
+class Outdated(TypedDict):
+    input: str
+    named: bool
+    text: str
+
+
 class Task(TypedDict):
     plan: str
     index: int
@@ -245,6 +254,7 @@ class Task(TypedDict):
     gather: bool
     on_request: bool
     replaced: bool
+    outdated: Outdated | None
 
 
 class Withdrawal(TypedDict):
@@ -318,6 +328,7 @@ class Edition(TypedDict):
     lacks: list[str]
     text: str
     withdrawn: bool
+    outdated: bool
 
 
 class Editions(TypedDict):
@@ -374,6 +385,8 @@ class FeedEvent(TypedDict):
     empty: bool
     flagged: bool
     withdrawn: bool
+    revised: bool
+    outdated: bool
 
 
 @dataclass(frozen=True)
@@ -391,6 +404,7 @@ class Content:
     empty: bool = False
     revised: bool = False
     uncompared: bool = False
+    outdated: bool = False
 
 
 class Sealed(TypedDict):

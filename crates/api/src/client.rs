@@ -390,6 +390,8 @@ fn content(response: &Response) -> Option<Content> {
         // A node of 0.2.0 does not say.
         flagged: header(headers::FLAGGED) == Some("true"),
         uncompared: header(headers::UNCOMPARED) == Some("true"),
+        revised: header(headers::REVISED) == Some("true"),
+        outdated: header(headers::OUTDATED) == Some("true"),
         empty: header(headers::EMPTY) == Some("true"),
     })
 }

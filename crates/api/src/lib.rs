@@ -45,6 +45,8 @@ pub mod headers {
     pub const EMPTY: &str = "corvid-empty";
     /// `true` for a result that a revision has replaced.
     pub const REVISED: &str = "corvid-revised";
+    /// `true` for a result that is built on one which a revision has replaced.
+    pub const OUTDATED: &str = "corvid-outdated";
     /// `true` for a result that has yet to be compared with one that was accepted elsewhere.
     pub const UNCOMPARED: &str = "corvid-uncompared";
     pub const TREE: &str = "corvid-tree";

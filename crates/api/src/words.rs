@@ -72,8 +72,11 @@ impl Withdrawal {
     /// What to say of the result `name`, after its name.
     pub fn phrase(&self, name: &str) -> String {
         let Self { result, reason, successor } = self;
-        let through =
-            if result == name { String::new() } else { format!("was built on {result}, which ") };
+        let through = match name.strip_prefix(result) {
+            Some("") => String::new(),
+            Some(tag) if tag.starts_with('@') => format!("is derived from {result}, which "),
+            _ => format!("was built on {result}, which "),
+        };
         let instead =
             successor.as_ref().map_or(String::new(), |next| format!("; use {next} instead"));
         format!("{through}is withdrawn ({reason}){instead}")

@@ -16,6 +16,16 @@ const IMAGE_TYPES = [
   [/^RIFF.{4}WEBP/s, "image/webp"],
 ];
 
+/** What `corvid get` says of a dataset, by the header that marks it. */
+const NOTES = {
+  provisional: "It is provisional: these bytes are not accepted.",
+  uncompared: "It has yet to be compared with a result accepted elsewhere.",
+  withdrawn: "It is withdrawn.",
+  flagged: "It is flagged.",
+  revised: "A revision has replaced it.",
+  outdated: "It is built on a result that a revision has replaced.",
+};
+
 const previews = new Map();
 
 /** Each dataset is read once, however often the view is loaded. */
@@ -73,9 +83,29 @@ async function sample(response) {
   return { text: new TextDecoder().decode(head), note };
 }
 
-export function aboutWithdrawal({ name, withdrawn: { result, reason, successor } }) {
-  const subject = result === name ? "It" : `It was built on ${result}, which`;
+function aboutWithdrawal({ name, withdrawn: { result, reason, successor } }) {
+  const through = name.startsWith(`${result}@`) ? "is derived from" : "was built on";
+  const subject = result === name ? "It" : `It ${through} ${result}, which`;
   return `${subject} is withdrawn (${reason})${successor ? `; use ${successor} instead` : ""}.`;
+}
+
+/** What a planner must know before using these bytes. */
+export function warningsOf(dataset) {
+  return [
+    dataset.withdrawn && aboutWithdrawal(dataset),
+    dataset.replaced && NOTES.revised,
+    dataset.outdated && `It ${dataset.outdated.text}.`,
+  ].filter(Boolean);
+}
+
+/** The answer's headers decide, since the page may be older than a withdrawal or a revision. */
+function notesOn(response, dataset) {
+  const details = {
+    withdrawn: dataset.withdrawn && aboutWithdrawal(dataset),
+    outdated: dataset.outdated && `It ${dataset.outdated.text}.`,
+  };
+  const marks = Object.keys(NOTES).filter((it) => response.headers.get(`corvid-${it}`) === "true");
+  return marks.map((mark) => details[mark] || NOTES[mark]);
 }
 
 /**
@@ -88,21 +118,24 @@ function fileName({ name, origin, tree }) {
   return ordered.replaceAll("/", "_") + (tree ? ".tar" : "");
 }
 
-export function downloadButton(source, dataset) {
+/** `editionOf` names the full result, if this is only an edition. */
+export function downloadButton(source, dataset, editionOf) {
   // Its bytes are only a marker.
   if (dataset.empty) return null;
   if (dataset.size > MOST_DOWNLOAD_BYTES)
     return h("span.note", "Use corvid get for a dataset of this size.");
   const download = async () => {
-    const bytes = await (await source.read(dataset, true)).blob().catch(brokeOff);
+    const response = await source.read(dataset, true);
+    const bytes = await response.blob().catch(brokeOff);
     const url = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
     h("a", { href: url, download: fileName(dataset) }).click();
     URL.revokeObjectURL(url);
-    return `Downloaded ${size(bytes.size)}.${dataset.withdrawn ? ` ${aboutWithdrawal(dataset)}` : ""}`;
+    const partial = editionOf ? [`It is only an edition of ${editionOf}.`] : [];
+    return [`Downloaded ${size(bytes.size)}.`, ...partial, ...notesOn(response, dataset)].join(" ");
   };
   return h(
     "button",
     { onclick: () => act(download) },
-    dataset.withdrawn ? "Download anyway" : "Download",
+    warningsOf(dataset).length ? "Download anyway" : "Download",
   );
 }

@@ -95,6 +95,7 @@ export function badges(item) {
     "refused",
     "withdrawn",
     "replaced",
+    "outdated",
     "cancelled",
     "overridden",
     "retired",

@@ -21,6 +21,7 @@ export const MARKS = {
   lost: "its result went with a retired node",
   cancelled: "it does not run again unless it is retried",
   replaced: "a revision has replaced or dropped it, so it never runs again",
+  outdated: "it is built on a result that a revision has replaced",
   overridden: "a retry overrides its cancel; cancel it again",
 };
 

@@ -137,6 +137,12 @@ pub struct Content {
     /// A result with this name was accepted elsewhere, and may prove to differ from this one.
     #[serde(default)]
     pub uncompared: bool,
+    /// A revision has replaced or dropped it, or revisions that were made apart both claim its place.
+    #[serde(default)]
+    pub revised: bool,
+    /// It is built on a result that a revision has replaced, at any depth, or is an edition of one.
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 /// What became of one name of a batch read.

@@ -29,6 +29,9 @@ pub struct Edition {
     /// It was withdrawn, or built on a result that was.
     #[serde(default)]
     pub withdrawn: bool,
+    /// A revision has replaced its full task, or a result that it was built on.
+    #[serde(default)]
+    pub outdated: bool,
     /// When its inputs were listed, since the mission's start.
     pub as_of_s: f64,
     /// How many inputs it was built on. One that is an edition itself counts as all of its own.

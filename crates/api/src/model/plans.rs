@@ -178,6 +178,12 @@ pub struct FeedEvent {
     /// It is withdrawn by now, or was built on a result that is, so a plain read is refused.
     #[serde(default)]
     pub withdrawn: bool,
+    /// A revision has replaced or dropped it by now.
+    #[serde(default)]
+    pub revised: bool,
+    /// It is built on a result that a revision has replaced by now, or is an edition of one.
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -199,7 +205,7 @@ pub struct TakenOver {
 /// Something that a client did to a plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Deed {
-    /// `submit`, `cancel`, `retry`, `priority`, `deadline`, `withdraw` or `takeover`.
+    /// `submit`, `revise`, `cancel`, `retry`, `priority`, `deadline`, `withdraw` or `takeover`.
     pub act: String,
     /// As the call's header `corvid-author` gave it.
     pub author: Option<String>,

@@ -16,10 +16,10 @@ import {
 } from "../parts.js";
 import { pager, peer, peerLink, stateMark, table, tile } from "../parts.js";
 import { revisionsCard } from "../revisions.js";
-import { hrefWith } from "../route.js";
+import { href, hrefWith } from "../route.js";
 import { UNRUN, chooseListed, filterOf } from "../selection.js";
 import { CAUSES, STATES, STUCK, count, digits, due, isOpen, span } from "../words.js";
-import { outlook, progressOf } from "./plans.js";
+import { invalidTiles, outlook, progressOf } from "./plans.js";
 
 const LISTED = { ...STATES, stuck: STUCK };
 const NONE_STUCK = { number: 0, names: new Set() };
@@ -77,7 +77,8 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       order("retry"),
       order("cancel"),
     ),
-    h("div.tiles", states.map(stateTile), source.live && lateTile(plan)),
+    plan.edition_of && aboutEdition(plan),
+    h("div.tiles", states.map(stateTile), source.live && lateTile(plan), invalidTiles(plan)),
     revisions,
     expected && outlookCard(expected),
     h(
@@ -93,7 +94,16 @@ export async function planView(source, { id, prefix, state, holder, cause, after
 
 function deedsCard(deeds) {
   const lines = deeds.map((deed) => h("li", deed.text));
-  return card("Record", "Who submitted it, and the latest orders.", h("ul", lines));
+  return card("Record", "Who submitted and revised it, and the latest orders.", h("ul", lines));
+}
+
+function aboutEdition({ edition_of }) {
+  return h(
+    "p.warning",
+    "This is only an edition, made from the inputs that had come. ",
+    h("a", { href: href("plan", { id: edition_of }) }, "The full plan"),
+    " still runs on all of them.",
+  );
 }
 
 function aboutRepeat({ of, number, every_s }) {

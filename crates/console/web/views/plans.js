@@ -28,7 +28,7 @@ export async function plansView(source, { after }) {
   plans
     .reverse()
     .sort((a, b) => (a.due_in_s ?? Number.MAX_VALUE) - (b.due_in_s ?? Number.MAX_VALUE));
-  const [first] = plans;
+  const first = plans.find((plan) => !isDerived(plan)) ?? plans[0];
   const history = first && (await source.view("history", { plan: first.plan }));
   const from = Number(after) || 0;
   const rows = plans.slice(from, from + PAGE_ROWS);
@@ -36,6 +36,7 @@ export async function plansView(source, { after }) {
   const namesakes = Map.groupBy(plans, ({ name }) => name);
   const title = (plan) => [
     h("a", { href: href("plan", { id: plan.plan }) }, named(plan.name)),
+    plan.edition_of && h("span.badge", { title: "from only the inputs that had come" }, "edition"),
     namesakes.get(plan.name).length > 1 && h("div.note", origin(source, plan)),
   ];
   const column = (state) => [`>${state}`, (plan) => digits(plan.counts[state])];
@@ -73,6 +74,11 @@ export async function plansView(source, { after }) {
   ];
 }
 
+/** The tasks of a revision or an edition count under the plans that they stand for. */
+function isDerived({ revises, edition_of }) {
+  return Boolean(revises || edition_of);
+}
+
 /** A node's history is of the tasks that were submitted, so it says nothing of those that replace them. */
 export function progressOf(source, plan, history) {
   if (plan.revised) return progressBar(plan.counts);
@@ -86,16 +92,18 @@ function origin(source, { plan, submitters, submitted_s }) {
   return [h("code", plan), `, submitted ${when} on `, named(submitters.join(", "))];
 }
 
-export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged, marked, overridden }) {
+export function outlook(plan) {
+  const { counts, due_in_s, tasks, late, withdrawn, outdated, flagged, marked, overridden } = plan;
   const stopped = [...RETRIABLE, "skipped", "unknown"].filter((state) => counts[state]);
   const notes = stopped.map((state) => `${digits(counts[state])} ${state}`);
   if (due_in_s !== null) notes.unshift(due(due_in_s));
   if (!tasks) notes.push("no task of it stands");
-  if (!notes.length)
-    notes.push(counts.accepted === tasks ? "all accepted" : "its tasks have not arrived");
+  if (!notes.length && counts.accepted !== tasks) notes.push("its tasks have not arrived");
+  if (!notes.length && !withdrawn && !outdated) notes.push("all accepted");
   const caveats = Object.entries({
     "after the deadline": late,
     withdrawn,
+    "built on a replaced result": outdated,
     flagged,
     "marked as cancelled": marked,
     "with an overridden cancel": overridden,
@@ -107,14 +115,22 @@ export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged, mar
   return h(worrying ? "span.warning" : "span", [...notes, ...caveats].join(", "));
 }
 
+/** These tasks count under their states too. */
+export function invalidTiles({ withdrawn, outdated }) {
+  return [
+    withdrawn > 0 && tile("Withdrawn", digits(withdrawn), "not to be used", { alert: true }),
+    outdated > 0 &&
+      tile("Outdated", digits(outdated), "built on a replaced result", { alert: true }),
+  ];
+}
+
 function attention(source, plans, nodes, unsaved) {
   const others = nodes.filter(({ node, retired }) => node !== source.asOf.node && !retired);
   const away = others.filter(({ linked }) => !linked);
   const oldest = away.toSorted(
     (a, b) => (b.heard_s ?? Number.MAX_VALUE) - (a.heard_s ?? Number.MAX_VALUE),
   )[0];
-  // A revision's tasks count under the plans that they stand for.
-  const firsts = plans.filter((plan) => !plan.revises);
+  const firsts = plans.filter((plan) => !isDerived(plan));
   const [accepted, tasks] = [
     sum(firsts, (plan) => plan.counts.accepted),
     sum(firsts, (plan) => plan.tasks),
@@ -123,6 +139,10 @@ function attention(source, plans, nodes, unsaved) {
   const lost = sum(unsaved.lost, ({ packs }) => packs);
   return [
     tile("Accepted", digits(accepted), `of ${count(tasks, "task")}`),
+    invalidTiles({
+      withdrawn: sum(firsts, (plan) => plan.withdrawn ?? 0),
+      outdated: sum(firsts, (plan) => plan.outdated ?? 0),
+    }),
     tile(
       "In contact",
       `${digits(others.length - away.length)} of ${digits(others.length)}`,

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { editionNotice, editionsCard } from "../editions.js";
 import { orderButton } from "../orders.js";
-import { aboutWithdrawal, downloadButton, preview } from "../output.js";
+import { downloadButton, preview, warningsOf } from "../output.js";
 import {
   act,
   badges,
@@ -32,7 +32,9 @@ export async function taskView(source, { name, plan, logs: wanted }) {
   const hidesForeign = plan && !hasResult(task);
   const datasets = why.datasets.filter((dataset) => !(hidesForeign && isForeign(dataset)));
   const [outputs, lineage, logs, editions, partial] = await Promise.all([
-    Promise.all(datasets.map((dataset) => outputCard(source, dataset, isForeign(dataset)))),
+    Promise.all(
+      datasets.map((dataset) => outputCard(source, dataset, isForeign(dataset), why.edition_of)),
+    ),
     source.live &&
       !why.isOfAnother &&
       hasResult(task) &&
@@ -157,15 +159,18 @@ function taskCard({ task, stuck_behind }, live) {
   );
 }
 
-async function outputCard(source, dataset, isForeign) {
+async function outputCard(source, dataset, isForeign, editionOf) {
   const shown = await preview(source, dataset).catch((error) => h("p.warning", error.message));
   return card(
     dataset.origin === "result" ? (isForeign ? "Another plan's output" : "Output") : "Contents",
     [stateMark(dataset.state), badges(dataset)],
-    dataset.withdrawn && h("p.warning", aboutWithdrawal(dataset)),
+    warningsOf(dataset).map((warning) => h("p.warning", warning)),
     shown,
     facts([
-      ["Size", [dataset.empty ? "empty" : size(dataset.size), downloadButton(source, dataset)]],
+      [
+        "Size",
+        [dataset.empty ? "empty" : size(dataset.size), downloadButton(source, dataset, editionOf)],
+      ],
       ...dataset.packs.map(({ keepers, released }, place) => [
         place ? "Another pack" : "Kept by",
         keepers.length ? keepers.map((keeper) => h("div", peer(keeper))) : unkept(released),

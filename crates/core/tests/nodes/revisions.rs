@@ -1,5 +1,6 @@
 //! A corrected file runs only what it changes, and what is built on that.
 
+mod derived;
 mod followers;
 mod named;
 mod orders;
@@ -210,11 +211,11 @@ fn a_reader_that_the_revision_did_not_know_is_told_to_be_outdated_at_any_depth()
     }
     let check = |bench: &Bench| {
         let task = latest(bench, r)[0].task;
-        bench.hosts[0].node.inspect(0).ancestry([task.plan].into_iter()).check([task].into_iter())
+        bench.hosts[0].node.inspect(0).taint().validity(task).outdated.map(|it| it.reader)
     };
-    assert_eq!(check(&bench).unwrap_err().reader, "b");
+    assert_eq!(check(&bench), Some(TaskId { plan: q, index: 0 }));
     assert_eq!(revise(&mut bench, 0, q, reader), Ok([0, 13, 0]));
-    assert_eq!(check(&bench), Ok(()));
+    assert_eq!(check(&bench), None);
 }
 
 #[test]

@@ -20,6 +20,9 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let edition = client.make_edition(&NameQuery { name: args.name, stale: true }).await?;
+        if edition.withdrawn {
+            output.note(format!("{} is withdrawn, as its full task is.", edition.name));
+        }
         output.show(&edition, |text| text.line(format!("{} has {}", edition.name, edition.text)))
     })
 }

@@ -120,23 +120,29 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
     let query = NameQuery { name: name.to_owned(), stale: args.freshness.stale };
     if args.latest {
         let latest = download::latest(client, &query, args.timeout).await?;
-        return write_one(client, output, args, &latest).await;
+        return write_one(client, output, args, &latest).await.map(|_| Exit::Done);
     }
-    let outcome = write_one(client, output, args, name).await;
+    let written = write_one(client, output, args, name).await;
     // Only now is the node sure to have caught up.
     match client.latest(&query).await {
         Ok(latest) if latest.answer != name => {
             output.note(format!("{name} has been revised; --latest reads {}.", latest.answer))
         }
+        _ if written.as_ref().is_ok_and(|content| content.outdated && !content.revised) => {}
         Err(Error::Refused(problem)) if problem.code == Code::Ambiguous => {
             output.note(problem.message)
         }
         _ => {}
     }
-    outcome
+    written.map(|_| Exit::Done)
 }
 
-async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
+async fn write_one(
+    client: &Client,
+    output: Output,
+    args: &Args,
+    name: &str,
+) -> anyhow::Result<Content> {
     let query = args.query(name);
     let edition = match args.best {
         true => download::best_edition(client, output, &query, args.timeout, args.priority).await?,
@@ -200,8 +206,21 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
             output.show(&receipt, |text| text.row([name, &size, state]))?;
         }
     }
+    // The bytes are written, so a node that has no more to say does not fail the command.
+    let why = match content.outdated || edition.is_none() && name.contains('@') {
+        true => client.why(&NameQuery { name: name.into(), stale: true }).await.ok(),
+        false => None,
+    };
     if let Some(edition) = &edition {
         output.note(format!("{name} is an edition with {}.", edition.text));
+    } else if let Some(full) = why.as_ref().and_then(|it| it.answer.edition_of.as_ref()) {
+        output.note(format!("{name} is only an edition of {full}."));
+    }
+    if content.outdated {
+        let text =
+            why.as_ref().and_then(|it| Some(&*it.answer.task.as_ref()?.outdated.as_ref()?.text));
+        let text = text.unwrap_or("is built on a result that a revision has replaced");
+        output.note(format!("{name} {text}."));
     }
     if content.provisional {
         output.note(format!("{name} is provisional: these bytes are not accepted."));
@@ -215,7 +234,7 @@ async fn write_one(client: &Client, output: Output, args: &Args, name: &str) -> 
     if content.flagged {
         output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
     }
-    Ok(Exit::Done)
+    Ok(content)
 }
 
 /// Whether the node knows that the task which makes this name has failed.
@@ -250,12 +269,27 @@ struct Report {
     withdrawn: u64,
     /// Results that were written, and are flagged.
     flagged: u64,
+    /// The same for those that a revision has replaced.
+    revised: u64,
+    /// The same for those that are built on one that a revision has replaced.
+    outdated: u64,
+    /// The same for those that are withdrawn.
+    written_withdrawn: u64,
     /// Results whose own path is a folder of other results, or another task's.
     moved: u64,
     failures: Vec<String>,
     /// The names of those that are `elsewhere`.
     #[serde(skip)]
     absent: Vec<String>,
+}
+
+impl Report {
+    fn count_doubts(&mut self, content: &Content) {
+        self.flagged += u64::from(content.flagged);
+        self.revised += u64::from(content.revised);
+        self.outdated += u64::from(content.outdated);
+        self.written_withdrawn += u64::from(content.withdrawn);
+    }
 }
 
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
@@ -315,7 +349,9 @@ async fn write_many(
         unpublished,
     };
     let mut wanted = Vec::new();
-    for &Row { ref name, state, needs_request, is_doubted, .. } in listing.standing() {
+    for &Row { ref name, state, needs_request, is_doubted, is_revised, is_outdated, .. } in
+        listing.standing()
+    {
         // A file that is there may be of the task that this one replaces.
         let may_be_stale = || {
             ever.plain(name) != name
@@ -335,8 +371,13 @@ async fn write_many(
                     writer.report.accepted += 1;
                     writer.report.moved += u64::from(writer.layout.path(name, false).1);
                 }
-                _ => wanted.push(name.clone()),
+                _ => {
+                    wanted.push(name.clone());
+                    continue;
+                }
             }
+            writer.report.revised += u64::from(is_revised);
+            writer.report.outdated += u64::from(is_outdated);
         }
     }
     if listing.rows.is_empty() {
@@ -410,6 +451,15 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.provisional, "provisional, written as NAME.provisional"),
             (report.moved, "written as NAME.result, since other results need the path NAME"),
             (report.flagged, "written, but flagged; see `corvid flags`"),
+            (report.written_withdrawn, "written, but withdrawn"),
+            (
+                report.revised,
+                "written, but replaced by a revision; --latest writes a plan's new results",
+            ),
+            (
+                report.outdated,
+                "written, but built on a result that a revision has replaced; see `corvid why`",
+            ),
             (report.empty, "left out as empty"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),

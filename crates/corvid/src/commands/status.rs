@@ -146,9 +146,17 @@ fn describe_measured(text: &mut Table, measured: &Measured) {
 
 /// The counts, with whatever would make "accepted" misleading by itself.
 fn progress(plan: &PlanStatus) -> String {
-    let caveats = [(plan.late, "late"), (plan.withdrawn, "withdrawn"), (plan.flagged, "flagged")];
+    let caveats = [
+        (plan.late, "late"),
+        (plan.withdrawn, "withdrawn"),
+        (plan.outdated, "outdated"),
+        (plan.flagged, "flagged"),
+    ];
     let caveats = caveats.into_iter().filter(|&(count, _)| count > 0);
-    caveats.fold(plan.counts.to_string(), |text, (count, word)| format!("{text}; {count} {word}"))
+    let edition = if plan.edition_of.is_some() { "; only an edition" } else { "" };
+    caveats.fold(format!("{}{edition}", plan.counts), |text, (count, word)| {
+        format!("{text}; {count} {word}")
+    })
 }
 
 pub fn describe(text: &mut Table, status: &PlanStatus) {
@@ -159,6 +167,9 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     if let Some(Repeat { of, number, every_s, .. }) = &status.repeat {
         let every = show_duration((every_s * 1e3).round() as Millis);
         text.field("repeat", format!("{number} of {of}, which repeats every {every}"));
+    }
+    if let Some(plan) = &status.edition_of {
+        text.field("edition", format!("of plan {plan}, from only the inputs that had come"));
     }
     if let Some(wait) = status.begins_in_s {
         text.field("begins", format!("in {}", words::span(wait)));
@@ -180,6 +191,8 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (false, "flagged", status.flagged, "see `corvid flags`"),
         (is_finished, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),
+        (false, "replaced", status.replaced, "by a revision; `--latest` follows that"),
+        (false, "outdated", status.outdated, "built on a result that a revision has replaced"),
         (
             false,
             "marked",

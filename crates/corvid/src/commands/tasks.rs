@@ -58,6 +58,7 @@ pub fn run(args: Args) -> Outcome {
                     (true, if task.running { "running" } else { task.state.as_str() }),
                     (task.empty == Some(true), "empty"),
                     (task.replaced, "replaced"),
+                    (task.outdated.is_some(), "outdated"),
                     (task.lost, "lost"),
                     (task.flagged, "flagged"),
                     (task.withdrawn, "withdrawn"),

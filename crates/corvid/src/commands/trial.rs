@@ -259,6 +259,8 @@ fn keep(
         withdrawn: false,
         flagged: false,
         uncompared: false,
+        revised: false,
+        outdated: false,
     };
     drafts.finish(draft, &content, true)?;
     drafts.publish()

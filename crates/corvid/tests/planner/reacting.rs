@@ -1,6 +1,7 @@
 //! Plans that react to what has come, and to what was found.
 
 mod authors;
+mod derived;
 mod editions;
 mod findings;
 mod folders;

@@ -6,10 +6,12 @@ use corvid_api::{headers, words};
 use corvid_core::ids::PlanId;
 use corvid_core::io::{Command, Order, Refusal, Reply};
 use corvid_core::ledger::deeds::{Act, Deed, MAX_AUTHOR_BYTES};
-use corvid_core::node::inspect::{Inspector, TaskReport};
+use corvid_core::node::inspect::{Inspector, PlanState, TaskReport};
 use percent_encoding::percent_decode;
 
+use super::parts::Part;
 use super::refusal::{Refused, Result, invalid};
+use super::view::Peers;
 use super::{Api, view};
 
 /// Empty if the call names nobody.
@@ -81,13 +83,54 @@ fn by_whom(deed: &Deed, node: &str, now_s: f64) -> String {
     format!("{author}on {node}, {} ago", words::span((now_s - view::seconds(deed.at)).max(0.0)))
 }
 
-pub fn describe(deed: &Deed, node: String, now_s: f64) -> corvid_api::Deed {
+/// What was done to a plan and to its revisions, oldest first. Of another plan's revision, it has only
+/// what concerns the tasks that now stand for this plan's.
+pub fn record(
+    parts: &[Part],
+    history: &[PlanState],
+    peers: &Peers,
+    now_s: f64,
+) -> Vec<corvid_api::Deed> {
+    let mut deeds = Vec::from_iter(parts[0].plan.deeds.iter().map(|deed| (deed, None)));
+    for revision in history {
+        deeds.extend(revision.deeds.iter().map(|deed| (deed, Some(&*revision.header.name))));
+    }
+    for Part { plan, tasks } in
+        parts[1..].iter().filter(|it| history.iter().all(|own| own.id != it.plan.id))
+    {
+        let is_about_it = |deed: &&Deed| {
+            let meets = |&[start, end]: &[u32; 2]| {
+                tasks
+                    .get(tasks.partition_point(|it| it.end <= start))
+                    .is_some_and(|it| it.start < end)
+            };
+            deed.runs.is_empty() || deed.runs.iter().any(meets)
+        };
+        deeds.extend(
+            plan.deeds.iter().filter(is_about_it).map(|deed| (deed, Some(&*plan.header.name))),
+        );
+    }
+    // The first is the plan's submission, whatever the clocks say.
+    deeds.sort_by_key(|&(deed, revision)| (revision.is_some() || deed.act != Act::Submit, deed.at));
+    deeds
+        .into_iter()
+        .map(|(deed, of)| describe(deed, of, peers.peer(deed.node).node, now_s))
+        .collect()
+}
+
+/// `revision` has the name of the one that it was done to.
+fn describe(deed: &Deed, revision: Option<&str>, node: String, now_s: f64) -> corvid_api::Deed {
     let (changed, mut tasks) =
         (deed.count.saturating_sub(deed.unchanged), words::count(deed.count, "task"));
     if changed < deed.count {
         tasks = format!("{changed} of {tasks}");
     }
+    if let Some(name) = revision {
+        tasks = format!("{tasks} of {name}");
+    }
     let (act, what) = match deed.act {
+        Act::Submit if let Some(name) = revision => ("revise", format!("revised as {name}")),
+        Act::TakeOver if let Some(name) = revision => ("takeover", format!("{name} taken over")),
         Act::Submit => ("submit", "submitted".into()),
         Act::TakeOver => ("takeover", "taken over".into()),
         Act::Cancel => ("cancel", format!("{tasks} cancelled")),

@@ -70,7 +70,9 @@ impl Api {
             report.lacks.retain(|name| !voids.contains(name));
         }
         self.view(stale, move |node| {
-            let (best, best_here) = choose(node, &name, &reports);
+            let is_withdrawn =
+                node.producer(&name).is_some_and(|it| node.taint().validity(it).withdrawn_itself);
+            let (best, best_here) = choose(node, &name, &reports, is_withdrawn);
             let next_in_s = node.next_edition(&name).map(|at| view::seconds_until(node, at));
             let is_all_withdrawn =
                 best.is_none() && reports.iter().any(|it| node.withdrawal(it.task).is_some());
@@ -78,7 +80,7 @@ impl Api {
             // A task that has not run is built on nothing, and its later editions leave withdrawn inputs out.
             let withdrawn = node.producer(&name).and_then(|task| {
                 node.withdrawal(task)
-                    .filter(|it| it.0 == task || is_all_withdrawn || node.best_run(task).is_some())
+                    .filter(|_| is_withdrawn || is_all_withdrawn || node.best_run(task).is_some())
             });
             let withdrawn = withdrawn.map(|found| view::withdrawal(node, found));
             Ok(Editions { editions, next_in_s, best, best_here, withdrawn })
@@ -87,14 +89,15 @@ impl Api {
     }
 }
 
-/// The best dataset for the name, and the best that is here.
+/// The best dataset for the name, and the best that is here. If its task is `withdrawn`, so are all.
 fn choose(
     node: &Inspector,
     name: &str,
     reports: &[EditionReport],
+    withdrawn: bool,
 ) -> (Option<String>, Option<String>) {
     let refusal = |name: &str| {
-        let query = GetQuery { stale: true, ..GetQuery::named(name) };
+        let query = GetQuery { withdrawn, stale: true, ..GetQuery::named(name) };
         read::admit(node, &query).err().map(|refused| refused.0.code)
     };
     // A reader of a withdrawn or flagged result must be told so, and not be given an older one.
@@ -105,7 +108,7 @@ fn choose(
     let mut best = is_made.then(|| name.to_owned());
     for EditionReport { name, task, stage, .. } in reports {
         let may_come = (stage.is_on_its_way() || *stage == Stage::Accepted)
-            && node.withdrawal(*task).is_none();
+            && (withdrawn || node.withdrawal(*task).is_none());
         match refusal(name) {
             None => return (best.or(Some(name.clone())), Some(name.clone())),
             Some(Code::NotHere) if may_come && best.is_none() => best = Some(name.clone()),
@@ -124,12 +127,13 @@ fn describe(node: &Inspector, report: EditionReport) -> Edition {
     }
     lacks.truncate(LACKS_LISTED);
     let (plan, state) = (task.plan.to_string(), view::task_state(stage));
-    let withdrawn = node.withdrawal(task).is_some();
+    let validity = node.taint().validity(task);
     Edition {
         name,
         plan,
         state,
-        withdrawn,
+        withdrawn: validity.withdrawn,
+        outdated: validity.outdated.is_some(),
         as_of_s: view::seconds(as_of),
         has,
         lacking,

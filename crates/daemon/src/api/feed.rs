@@ -141,11 +141,13 @@ pub async fn feed(
         let plans = plans.into_iter().filter_map(|id| Some((id, node.plan(id)?.clone())));
         let flagged = results.iter().map(|it| it.0).filter(|&task| node.is_flagged(task));
         let withdrawn = results.iter().copied().filter(|it| node.is_result_withdrawn(it.0, it.1));
-        (BTreeMap::from_iter(plans), BTreeSet::from_iter(flagged), BTreeSet::from_iter(withdrawn))
+        let marks = (BTreeSet::from_iter(flagged), BTreeSet::from_iter(withdrawn));
+        (BTreeMap::from_iter(plans), marks, node.taint().clone())
     });
-    let (plans, flagged, withdrawn) = known.await?;
+    let (plans, (flagged, withdrawn), taint) = known.await?;
     let empty = Blob::empty_result().hash;
     let event = |&(kind, task, hash): &Entry| {
+        let validity = taint.validity(task);
         Some(FeedEvent {
             kind,
             plan: task.plan.to_string(),
@@ -155,6 +157,8 @@ pub async fn feed(
             empty: hash == empty,
             flagged: flagged.contains(&task),
             withdrawn: withdrawn.contains(&(task, hash)),
+            revised: validity.replaced || validity.forked,
+            outdated: validity.outdated.is_some(),
         })
     };
     let events: Vec<_> = entries.iter().filter_map(event).collect();

@@ -86,14 +86,17 @@ struct Series {
     name: String,
     tasks: [u64; TaskState::ALL.len()],
     flagged: u64,
+    withdrawn: u64,
+    outdated: u64,
     is_open: bool,
 }
 
 impl Series {
-    fn of(PlanStatus { plan, name, counts, flagged, .. }: PlanStatus) -> Self {
+    fn of(PlanStatus { plan, name, counts, flagged, withdrawn, outdated, .. }: PlanStatus) -> Self {
         let tasks = TaskState::ALL.map(|state| counts.of(state).into());
         let is_open = counts.waiting + counts.local + counts.saved + counts.failing > 0;
-        Self { plan, name, tasks, flagged: flagged.into(), is_open }
+        let [flagged, withdrawn, outdated] = [flagged, withdrawn, outdated].map(u64::from);
+        Self { plan, name, tasks, flagged, withdrawn, outdated, is_open }
     }
 }
 
@@ -109,6 +112,8 @@ fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
             continue;
         }
         earlier.flagged += plan.flagged;
+        earlier.withdrawn += plan.withdrawn;
+        earlier.outdated += plan.outdated;
         for (sum, tasks) in earlier.tasks.iter_mut().zip(plan.tasks) {
             *sum += tasks;
         }
@@ -123,10 +128,17 @@ fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
             page.sample("tasks", &labels, tasks);
         }
     }
-    page.family("flagged_tasks", "gauge", "A plan's tasks whose runs gave different bytes.");
-    for plan in &plans {
-        page.sample("flagged_tasks", &[("plan", &plan.plan), ("name", &plan.name)], plan.flagged);
-    }
+    let mut add = |name, help, count: fn(&Series) -> u64| {
+        page.family(name, "gauge", help);
+        for plan in &plans {
+            page.sample(name, &[("plan", &plan.plan), ("name", &plan.name)], count(plan));
+        }
+    };
+    add("flagged_tasks", "A plan's tasks whose runs gave different bytes.", |it| it.flagged);
+    add("withdrawn_tasks", "A plan's tasks that are withdrawn, or derived from one.", |it| {
+        it.withdrawn
+    });
+    add("outdated_tasks", "A plan's tasks that are built on a replaced result.", |it| it.outdated);
 }
 
 #[derive(Default)]

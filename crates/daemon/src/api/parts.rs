@@ -47,9 +47,15 @@ pub struct Scope {
     /// `None` for all of its tasks.
     own: Option<Vec<Range<u32>>>,
     revisions: Vec<(PlanId, Vec<Range<u32>>)>,
+    /// All revisions of the plan itself.
+    history: Vec<PlanId>,
 }
 
 impl Scope {
+    pub fn history(&self, node: &Inspector) -> Vec<PlanState> {
+        self.history.iter().filter_map(|&id| node.plan_state(id)).collect()
+    }
+
     /// The plan itself is the first, even if none of its tasks stands.
     pub fn parts(self, node: &Inspector) -> Result<Vec<Part>> {
         self.find(|key| view::find_plan(node, key))
@@ -77,7 +83,7 @@ impl Scope {
 
 impl Api {
     pub async fn scope(&self, LatestQuery { plan, latest, stale }: LatestQuery) -> Result<Scope> {
-        let whole = |key| Scope { key, own: None, revisions: Vec::new() };
+        let whole = |key| Scope { key, own: None, revisions: Vec::new(), history: Vec::new() };
         if !latest {
             return Ok(whole(plan));
         }
@@ -86,11 +92,11 @@ impl Api {
             Ok((id, node.kin(id, None).filter(|kin| kin.has_revisions())))
         };
         let found = self.study(stale, take, move |(id, kin), _| {
-            let Some(mut parts) = kin.map(|kin| kin.parts(id)) else {
-                return whole(id.to_string());
-            };
+            let Some(kin) = kin else { return whole(id.to_string()) };
+            let mut parts = kin.parts(id);
+            let history = if id == kin.first { kin.revisions } else { Vec::new() };
             let own = Some(parts.remove(&id).unwrap_or_default());
-            Scope { key: id.to_string(), own, revisions: parts.into_iter().collect() }
+            Scope { key: id.to_string(), own, revisions: parts.into_iter().collect(), history }
         });
         Ok(found.await?.answer)
     }

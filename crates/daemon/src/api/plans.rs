@@ -71,9 +71,10 @@ impl Api {
         stale: bool,
         then: Option<AsOf>,
     ) -> Result<View<PlanStatus>> {
-        let take = move |node: &Inspector| Ok((scope.parts(node)?, Facts::of(node)));
-        self.study(stale, take, move |(parts, facts), now| {
-            plan_status(&parts, &facts, then.as_ref().unwrap_or(now))
+        let take =
+            move |node: &Inspector| Ok((scope.history(node), scope.parts(node)?, Facts::of(node)));
+        self.study(stale, take, move |(history, parts, facts), now| {
+            plan_status(&parts, &history, &facts, then.as_ref().unwrap_or(now))
         })
         .await
     }
@@ -104,12 +105,20 @@ impl Facts {
 }
 
 fn statuses(plans: Vec<PlanState>, facts: &Facts, as_of: &AsOf) -> Vec<PlanStatus> {
-    plans.into_iter().map(|plan| plan_status(&[Part::whole(plan)], facts, as_of)).collect()
+    plans.into_iter().map(|plan| plan_status(&[Part::whole(plan)], &[], facts, as_of)).collect()
 }
 
-fn plan_status(parts: &[Part], Facts { peers, reach, taint }: &Facts, as_of: &AsOf) -> PlanStatus {
+/// `history` has the revisions that belong in its record, whether or not any of their tasks stands.
+fn plan_status(
+    parts: &[Part],
+    history: &[PlanState],
+    Facts { peers, reach, taint }: &Facts,
+    as_of: &AsOf,
+) -> PlanStatus {
     let (plan, mut progress) = (&parts[0].plan, Progress::default());
     let header = &plan.header;
+    let invalid = taint
+        .count(parts.iter().flat_map(|it| it.tasks.iter().map(|run| (it.plan.id, run.clone()))));
     for Part { plan, tasks } in parts {
         plan.add_progress(tasks, &mut progress);
         progress.flagged += plan.built_on_flagged(tasks, taint);
@@ -126,11 +135,7 @@ fn plan_status(parts: &[Part], Facts { peers, reach, taint }: &Facts, as_of: &As
     PlanStatus {
         plan: plan.id.to_string(),
         name: header.name.clone(),
-        deeds: plan
-            .deeds
-            .iter()
-            .map(|it| super::authors::describe(it, peers.peer(it.node).node, as_of.mission_s))
-            .collect(),
+        deeds: super::authors::record(parts, history, peers, as_of.mission_s),
         submitters: plan.submitters.iter().map(|&node| peers.peer(node).node).collect(),
         homes: plan.homes.iter().map(|&home| peers.peer(home)).collect(),
         submitted_s: view::seconds(header.submitted),
@@ -139,11 +144,17 @@ fn plan_status(parts: &[Part], Facts { peers, reach, taint }: &Facts, as_of: &As
         }),
         repeat: plan.definition.as_ref().and_then(|plan| plan.def().repeat()).map(repeat),
         revises: plan.definition.as_ref().and_then(|it| Some(it.def().revision()?.of.to_string())),
+        edition_of: plan
+            .definition
+            .as_ref()
+            .and_then(|it| Some(it.def().edition()?.of.to_string())),
         revised: parts.len() > 1 || !parts[0].is_whole(),
         tasks: parts.iter().map(Part::count).sum(),
         counts: counts(&progress),
         flagged: progress.flagged,
-        withdrawn: progress.withdrawn,
+        withdrawn: invalid.withdrawn,
+        replaced: invalid.replaced,
+        outdated: invalid.outdated,
         marked: progress.marked,
         overridden: progress.overridden,
         late: progress.late.min(counts(&progress).accepted),

@@ -29,6 +29,7 @@ use crate::handle::{Handle, on_disk};
         ("corvid-provisional" = bool, description = "Whether it is a result that is not yet accepted"),
         ("corvid-empty" = bool, description = "Whether its task had nothing to do, so that the bytes are only a marker"),
         ("corvid-revised" = bool, description = "Whether a revision has replaced it"),
+        ("corvid-outdated" = bool, description = "Whether it is built on a result that a revision has replaced"),
         ("corvid-tree" = bool, description = "Whether the bytes are the archive of a folder"),
         ("corvid-withdrawn" = bool, description = "Whether it, or what it was built on, was withdrawn"),
         ("corvid-flagged" = bool, description = "Whether its name has a flag"),
@@ -55,11 +56,9 @@ pub async fn get(
     let opened = api.inspect(move |node| {
         note_read(&handle, node, &query.name);
         let (content, extent) = admit(node, &query)?;
-        let is_revised = node.producer(&query.name).is_some()
-            && node.latest(&query.name).ok() != Some(query.name);
-        Ok::<_, Refused>((content, is_revised, Box::pin(handle.read(extent)?)))
+        Ok::<_, Refused>((content, Box::pin(handle.read(extent)?)))
     });
-    let (content, is_revised, mut chunks) = opened.await??;
+    let (content, mut chunks) = opened.await??;
     // Most datasets are one chunk, so their damage can still be told in words.
     let first = chunks.next().await.transpose()?;
     let described = [
@@ -71,7 +70,8 @@ pub async fn get(
         (headers::STATE, content.state.as_str().to_owned()),
         (headers::PROVISIONAL, content.provisional.to_string()),
         (headers::EMPTY, content.empty.to_string()),
-        (headers::REVISED, is_revised.to_string()),
+        (headers::REVISED, content.revised.to_string()),
+        (headers::OUTDATED, content.outdated.to_string()),
         (headers::TREE, content.tree.to_string()),
         (headers::WITHDRAWN, content.withdrawn.to_string()),
         (headers::FLAGGED, content.flagged.to_string()),
@@ -156,8 +156,11 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         return Err(view::catching_up());
     }
     let dataset = chosen?;
-    let withdrawal = node.withdrawal_of(&dataset);
-    if let Some(found) = withdrawal.filter(|_| !query.withdrawn) {
+    let validity = node.validity_of(&dataset);
+    if validity.withdrawn
+        && !query.withdrawn
+        && let Some(found) = node.withdrawal_of(&dataset)
+    {
         let phrase = view::withdrawal(node, found).phrase(&query.name);
         return Err(refuse(Code::Withdrawn, format!("{} {phrase}", query.name)));
     }
@@ -177,7 +180,9 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         empty: dataset.is_empty_result(),
         state: view::state(dataset.firmness),
         provisional: dataset.provisional(),
-        withdrawn: withdrawal.is_some(),
+        withdrawn: validity.withdrawn,
+        revised: validity.replaced || validity.forked,
+        outdated: validity.outdated.is_some(),
         flagged: !node.is_sound(&dataset),
         uncompared: node.is_uncompared(&query.name),
     };

@@ -159,9 +159,16 @@ impl Api {
             let ids = tasks.into_iter().flat_map(|(plan, runs)| {
                 runs.into_iter().flatten().map(move |index| TaskId { plan, index })
             });
-            ancestry.check(ids).map_err(|outdated| refuse(Code::Ambiguous, outdated))
+            Ok(ancestry.check(ids))
         });
-        checked.await?.answer
+        let Err((task, cause)) = checked.await?.answer? else { return Ok(()) };
+        let message = self.inspect(move |node| {
+            let name = view::task_name(node, task);
+            let withdrawal = node.withdrawal(task).map(|found| view::withdrawal(node, found));
+            let also = withdrawal.map_or(String::new(), |it| format!("{}, and ", it.phrase(&name)));
+            format!("{name} {also}{}", view::outdated(node, task, cause).text)
+        });
+        Err(refuse(Code::Ambiguous, message.await?))
     }
 
     /// The tasks that now stand for these, by the ids of their plans. `None` unless the plan was revised.

@@ -13,7 +13,7 @@ use corvid_core::node::inspect::{
     Dataset, Firmness, Inspector, NamedRepeats, PlanState, Stage, TaskReport,
 };
 use corvid_core::pack::Origin;
-use corvid_core::plan::Plan;
+use corvid_core::plan::{Outdated, Plan};
 use corvid_core::time::Millis;
 
 use super::refusal::{Refused, Result, invalid, refuse};
@@ -200,6 +200,7 @@ pub fn stage(state: TaskState) -> Stage {
 pub fn task(node: &Inspector, report: TaskReport, replaced: bool) -> model::Task {
     let block = node.plan(report.id.plan).map(|plan| plan.block(report.id.index));
     let has_result = matches!(report.stage, Stage::Local | Stage::Saved | Stage::Accepted);
+    let outdated = node.taint().validity(report.id).outdated.filter(|_| !replaced);
     model::Task {
         plan: report.id.plan.to_string(),
         index: report.id.index,
@@ -221,6 +222,7 @@ pub fn task(node: &Inspector, report: TaskReport, replaced: bool) -> model::Task
         cancelled: report.cancelled,
         overridden: report.overridden,
         replaced,
+        outdated: outdated.map(|cause| self::outdated(node, report.id, cause)),
         gather: block.is_some_and(|block| block.gather),
         on_request: block.is_some_and(|block| block.is_on_request()),
     }
@@ -280,13 +282,32 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
     }
 }
 
+pub fn task_name(node: &Inspector, task: TaskId) -> String {
+    let plan = node.plan(task.plan).filter(|plan| task.index < plan.task_count());
+    plan.map_or_else(
+        || format!("task {} of plan {}", task.index, task.plan),
+        |it| it.name(task.index),
+    )
+}
+
+pub fn outdated(node: &Inspector, task: TaskId, cause: Outdated) -> model::Outdated {
+    let (input, reader) = (task_name(node, cause.input), task_name(node, cause.reader));
+    let is_edition = node.plan(task.plan).is_some_and(|it| it.def().edition().is_some());
+    let (relation, advice) = match (is_edition, cause.is_named) {
+        (true, _) => ("an edition that is derived from", String::new()),
+        (false, true) => ("built on", "; it stays so, since a planner named a version".into()),
+        (false, false) => ("built on", format!("; revise the plan of {reader} with its file")),
+    };
+    let text = format!("is {relation} {input}, which a revision has replaced{advice}");
+    model::Outdated { input, named: cause.is_named, text }
+}
+
 pub fn withdrawal(
     node: &Inspector,
     (task, withdrawal): (TaskId, &Withdrawal),
 ) -> model::Withdrawal {
-    let name = node.task(task).map(|task| task.name);
     model::Withdrawal {
-        result: name.unwrap_or_else(|| format!("task {} of plan {}", task.index, task.plan)),
+        result: task_name(node, task),
         reason: withdrawal.reason.clone(),
         successor: withdrawal.successor.clone(),
     }

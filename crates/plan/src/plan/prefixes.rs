@@ -6,7 +6,7 @@ use std::ops::Bound;
 use super::Outline;
 use crate::ids::PlanId;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Prefixes(BTreeMap<Box<[u8]>, BTreeSet<PlanId>>);
 
 impl Prefixes {

@@ -8,7 +8,6 @@ mod drafting;
 mod reading;
 mod redo;
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -85,14 +84,15 @@ impl From<Fork> for PlanError {
     }
 }
 
-/// A task that no revision has replaced, though one has replaced its input.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "{reader} is built on {input}, which a revision has replaced; revise the plan of {reader} with its file"
-)]
+/// Why a task that no revision has replaced is out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outdated {
-    pub reader: String,
-    pub input: String,
+    /// A replaced task on which it is built, at any depth, or of which it is an edition.
+    pub input: TaskId,
+    /// A task that reads that, in the plan whose revision would bring it up to date.
+    pub reader: TaskId,
+    /// A planner has named a version on the way, so it stays as it is.
+    pub is_named: bool,
 }
 
 /// How a task stands, as far as a revision cares.
@@ -107,8 +107,10 @@ pub enum Health {
     Gone,
     /// It is gone, and a search has shown that no node has it.
     Lost,
-    /// It has failed, or is flagged or withdrawn.
+    /// It has failed, or is flagged.
     Broken,
+    /// A withdrawal names it, so its own program or arguments may be at fault.
+    Withdrawn,
     Cancelled,
     /// It is skipped or has a result that is not accepted, and a cancel keeps it from running again.
     Halted,
@@ -191,6 +193,12 @@ impl Plan {
 
     fn is_follower(&self, task: u32) -> bool {
         self.def.revision().is_some_and(|revision| task >= revision.own)
+    }
+
+    /// Its follower that is a copy of this task of the plan `source`.
+    pub fn copy_of(&self, task: TaskId, source: &Self) -> Option<u32> {
+        self.def.revision().filter(|it| it.replaces(task))?;
+        self.version_of(&source.plain_name(task.index)).filter(|&it| self.is_follower(it))
     }
 
     /// Its task with this plain name.
@@ -292,46 +300,6 @@ impl<'p> Versions<'p> {
             None if self.all(plain).is_empty() => Ok(plain.into()),
             None => Err(Fork { plain: plain.into(), names: Vec::new() }),
         }
-    }
-
-    /// Refuses tasks that are built, at any depth, on one that is replaced. `makers` has, for each
-    /// plan, all those that may make its inputs.
-    pub fn check(
-        &self,
-        tasks: impl Iterator<Item = TaskId>,
-        makers: &BTreeMap<PlanId, Vec<PlanId>>,
-    ) -> Result<(), Outdated> {
-        // A bit a task, as each sol's plan may be built on all of the last one's.
-        let mut seen = rustc_hash::FxHashMap::<_, u64>::default();
-        let mut is_new = |TaskId { plan, index }| {
-            let (word, bit) = (seen.entry((plan, index / 64)).or_default(), 1 << (index % 64));
-            std::mem::replace(word, *word | bit) & bit == 0
-        };
-        let tasks = tasks.take_while(|_| !self.replaced.is_empty());
-        let mut open = Vec::from_iter(tasks.filter(|&task| is_new(task)));
-        let plans = BTreeMap::from_iter(self.plans.iter().copied());
-        while let Some(task) = open.pop() {
-            let Some(plan) = plans.get(&task.plan) else { continue };
-            let written = LazyCell::new(|| self.inputs_as_written(task, plan));
-            for (position, input) in plan.inputs(task.index).into_iter().enumerate() {
-                for &id in makers.get(&task.plan).into_iter().flatten() {
-                    let Some(maker) = plans.get(&id) else { continue };
-                    let Some(index) = maker.producer(&input) else { continue };
-                    let (source, tag) = (TaskId { plan: id, index }, maker.revision_tag());
-                    // A planner may name one version on purpose.
-                    if !tag.is_empty() && input.ends_with(tag) && written[position] == input {
-                        continue;
-                    }
-                    let is_new = is_new(source);
-                    if self.replaced.contains(&source) || is_new && !self.stands(source, maker) {
-                        return Err(Outdated { reader: plan.plain_name(task.index), input });
-                    } else if is_new {
-                        open.push(source);
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The [`latest`](Self::latest) task of each of the plan's [names](Self::names_of), as sorted ranges

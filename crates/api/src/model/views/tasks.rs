@@ -54,7 +54,7 @@ pub struct PlanStatus {
     pub name: String,
     /// Where it was submitted.
     pub submitters: Vec<String>,
-    /// Its submission and the latest 32 orders about it, oldest first.
+    /// Its submission and the latest 32 orders about it, oldest first. With `latest`, also those of its revisions.
     #[serde(default)]
     pub deeds: Vec<crate::Deed>,
     /// Where its results go: its submitters, and any node that took it over. The first leads it.
@@ -68,6 +68,9 @@ pub struct PlanStatus {
     /// If it is a revision, the id of the plan that it corrects.
     #[serde(default)]
     pub revises: Option<String>,
+    /// If it is an edition, the id of the plan whose gathers it runs on the inputs that had come.
+    #[serde(default)]
+    pub edition_of: Option<String>,
     /// It was asked for with `latest`, and revisions have changed which tasks it counts.
     #[serde(default)]
     pub revised: bool,
@@ -75,8 +78,14 @@ pub struct PlanStatus {
     pub counts: Counts,
     /// Tasks with two results that differ, or one gathered from a short list, in any state.
     pub flagged: u32,
-    /// Tasks that were withdrawn themselves, leaving out what was built on them.
+    /// Tasks that are withdrawn, or derived from a result that is.
     pub withdrawn: u32,
+    /// Tasks that a revision has replaced or dropped. With `latest` there are none.
+    #[serde(default)]
+    pub replaced: u32,
+    /// Other tasks that are built on a replaced result, at any depth, or are editions of one.
+    #[serde(default)]
+    pub outdated: u32,
     /// Tasks that have a cancel in force, but are not `cancelled` as they have a result or are skipped.
     #[serde(default)]
     pub marked: u32,
@@ -176,12 +185,26 @@ pub struct Task {
     /// A revision has replaced or dropped it. It never runs again, and a result is out of date.
     #[serde(default)]
     pub replaced: bool,
+    /// It is not replaced, but is built on a result that is, or is an edition of one.
+    #[serde(default)]
+    pub outdated: Option<Outdated>,
     /// It can run without some inputs, and so can have editions.
     #[serde(default)]
     pub gather: bool,
     /// Its result is saved, but goes home only when it is asked for.
     #[serde(default)]
     pub on_request: bool,
+}
+
+/// Why a result that no revision has replaced is out of date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outdated {
+    /// A replaced result on which it is built, at any depth, or of which it is an edition.
+    pub input: String,
+    /// A planner has named a version on the way, so no revision brings it up to date.
+    pub named: bool,
+    /// What to say of it after its name. Its wording may change.
+    pub text: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

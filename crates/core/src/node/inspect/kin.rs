@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rangemap::{RangeMap, RangeSet};
 
 pub use self::ancestry::Ancestry;
-use super::{Inspector, PlanState, Stage};
+use super::{Inspector, PlanState, Stage, Taint};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::Refusal;
@@ -32,6 +32,8 @@ pub struct Kin {
     next_number: u32,
     states: Vec<PlanState>,
     gone: Vec<(TaskId, Health)>,
+    /// If the snapshot is for a revision.
+    taint: Option<Arc<Taint>>,
     witnesses: Vec<NodeId>,
     /// The one that the plan names, unless that is retired.
     home: Option<NodeId>,
@@ -135,6 +137,7 @@ impl Inspector<'_> {
             next_number,
             states: found.into_iter().filter_map(defined).collect(),
             gone,
+            taint: file.map(|_| self.marks().clone()),
             witnesses,
             home: self.plan(plan)?.def().home().filter(|&home| !self.is_retired(home)),
             fleet: self.node.cx.fleet.clone(),
@@ -171,7 +174,11 @@ fn amendments(state: &PlanState) -> RangeMap<u32, (Option<u8>, Option<Millis>)> 
     amended
 }
 
-fn health(state: &PlanState, gone: &[(TaskId, Health)]) -> RangeMap<u32, Health> {
+fn health(
+    state: &PlanState,
+    gone: &[(TaskId, Health)],
+    taint: Option<&Taint>,
+) -> RangeMap<u32, Health> {
     let mut health = RangeMap::new();
     for (tasks, stage) in state.stages(state.all()) {
         match stage {
@@ -197,8 +204,15 @@ fn health(state: &PlanState, gone: &[(TaskId, Health)]) -> RangeMap<u32, Health>
             let halted = state.stages(tasks.clone()).filter(|it| is_halted(it.1));
             health.extend(halted.map(|(tasks, _)| (tasks, Health::Halted)));
         }
-        if (cell.flagged() || cell.withdrawn().is_some()) && (cell.closed || !cell.cancelled()) {
-            health.insert(tasks, Health::Broken);
+        if cell.cancelled() && !cell.closed {
+            continue;
+        } else if cell.flagged() {
+            health.insert(tasks.clone(), Health::Broken);
+        }
+        let ids = TaskId::range(state.id, tasks.clone());
+        for run in taint.into_iter().flat_map(|it| it.named().overlapping(&ids)) {
+            let run = run.start.index.max(tasks.start)..run.end.index.min(tasks.end);
+            health.insert(run, Health::Withdrawn);
         }
     }
     health
@@ -268,7 +282,7 @@ impl Kin {
             plan: plan.clone(),
             homes: state.homes.iter().copied().filter(|&it| self.fleet.contains(it)).collect(),
             begins: state.header.submitted,
-            health: health(state, &self.gone),
+            health: health(state, &self.gone, self.taint.as_deref()),
             amended: amendments(state),
         };
         let repeat = self.repeat_of(file)?;

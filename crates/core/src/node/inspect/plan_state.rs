@@ -58,8 +58,6 @@ pub struct Progress {
     pub flagged: u32,
     /// Accepted after their deadline.
     pub late: u32,
-    /// Those that a planner named, leaving out what was built on them.
-    pub withdrawn: u32,
     /// Those whose cancel has no effect, because a retry was given apart from it.
     pub overridden: u32,
     /// Those that have a cancel, but a result or a skip keeps them from being `Cancelled`.
@@ -204,14 +202,17 @@ impl Inspector<'_> {
     }
 
     /// As [`Self::plan_states`], but it may leave out any finished plan that is not among the `latest`
-    /// of them. Gives the number of tasks in those too, which are all accepted, and none flagged.
+    /// of them. Gives the number of tasks in those too, which are all accepted, and none flagged,
+    /// withdrawn or outdated.
     pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, u64) {
         if self.taint().has_flags() {
             return (self.plan_states(), 0);
         }
         let filed = &self.node.plans.filed;
         let recent = filed.by_homes().flat_map(|(_, dated)| dated.iter().rev().take(latest));
-        let ids = BTreeSet::from_iter(recent.map(|&(_, id)| id).chain(filed.stalled()));
+        let invalid = self.taint().invalid_plans().into_iter().filter(|&id| filed.has(id));
+        let ids =
+            BTreeSet::from_iter(recent.map(|&(_, id)| id).chain(filed.stalled()).chain(invalid));
         let mut states = Vec::from_iter(ids.into_iter().filter_map(|id| self.bare_state(id)));
         let shown: u64 = states.iter().map(|state| u64::from(state.header.tasks)).sum();
         states.extend(self.unfiled_states());
@@ -405,7 +406,6 @@ impl PlanState {
             let Some(cell) = cell else { continue };
             progress.flagged += if cell.flagged() { count } else { 0 };
             progress.late += if cell.timing == Timing::Late { count } else { 0 };
-            progress.withdrawn += if cell.withdrawn().is_some() { count } else { 0 };
             progress.overridden += if cell.is_overridden() { count } else { 0 };
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {
                 *progress.holders.entry(holder).or_default() += count;

@@ -1,37 +1,47 @@
-//! Whether a result was built, at any depth, on one that is withdrawn or on a name that is flagged.
+//! Whether a result was built, at any depth, on one that is withdrawn or replaced, or on a name that is flagged.
 //!
 //! Only the causes carry a mark. What was built on them is found by following the plans from there.
 //! That can reach millions of tasks, so it is done away from the node's thread, and again only when
 //! a cause, a plan or a pair of twins comes.
 
+mod graph;
+mod outdating;
+mod validity;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use rustc_hash::FxHashMap;
 
+use self::graph::Graph;
+use self::outdating::{NewPlans, Outdating};
 use super::Inspector;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::ledger::runs::{Runs, Shared, ranges_of};
 use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::ledger::twins::Twins;
 use crate::ledger::{BatchId, Shard, ShardKey};
-use crate::plan::{Plan, Prefixes};
+use crate::plan::Plan;
 
 type AllTwins = BTreeMap<(BatchId, PlanId), Shared<Twins>>;
 
-/// How far the withdrawals and flags that one start of a node knows of reach.
+/// How far the withdrawals, flags and revisions that one start of a node knows of reach.
 #[derive(Default)]
 pub struct Taint {
     marked: BTreeMap<BatchId, Marked>,
     twins: AllTwins,
-    /// For each task that was built on a withdrawn one, such a one.
+    /// The tasks that a withdrawal names, with their editions and copies.
+    named: RangeSet<TaskId>,
+    /// For those editions and copies, and each task that was built on a withdrawn one, one that was named.
     on_withdrawn: RangeMap<TaskId, TaskId>,
     /// For each task that was built on a flagged name, such a name.
     on_flagged: RangeMap<TaskId, Arc<str>>,
+    /// The node's own steps never ask for it.
+    outdating: OnceLock<Arc<Outdating>>,
     /// How many plans and disputes over raw data it covers. A start only ever learns of more.
     plans: usize,
     disputes: usize,
@@ -44,6 +54,8 @@ pub struct Taint {
 #[derive(Clone, Default, PartialEq)]
 struct Marked {
     withdrawn: Vec<Range<u32>>,
+    /// Those of them whose withdrawal [is for their copies](Withdrawal::is_for_copies) too.
+    with_copies: Vec<Range<u32>>,
     flagged: Vec<Range<u32>>,
     /// Those of the flagged that are accepted, and those of these that are short.
     decided: Vec<Range<u32>>,
@@ -64,6 +76,9 @@ pub struct Untraced {
     bound: Box<[NameKey]>,
     disputes: usize,
     plans: BTreeMap<PlanId, Arc<Plan>>,
+    /// Each plan with those that stand for the same file.
+    rivals: BTreeSet<(PlanId, PlanId)>,
+    new_plans: Option<NewPlans>,
     version: u64,
 }
 
@@ -77,7 +92,8 @@ impl Marked {
             cell.skipped() && cell.results().next().is_none()
         }
         Self {
-            withdrawn: those(|c| c.withdrawn().is_some() && !made_nothing(c)),
+            withdrawn: those(|c| c.withdrawn().is_some()),
+            with_copies: those(|c| c.withdrawn().is_some_and(Withdrawal::is_for_copies)),
             flagged: those(TaskCell::flagged),
             decided: those(|c| c.flagged() && c.closed),
             short: those(TaskCell::is_short),
@@ -96,6 +112,11 @@ impl Taint {
         self.checked.load(Relaxed) >= asked.version
             && self.disputes >= asked.disputes
             && self.plans >= asked.plans.len()
+            && asked.new_plans.as_ref().is_none_or(|new| new.are_in(self.outdating()))
+    }
+
+    fn outdating(&self) -> &Arc<Outdating> {
+        self.outdating.get_or_init(Arc::default)
     }
 
     pub(super) fn has_flags(&self) -> bool {
@@ -115,6 +136,10 @@ impl Taint {
 impl<'a> Inspector<'a> {
     /// What would have to be traced for `taint` to be up to date, if anything.
     pub fn outdates(&self, taint: &Arc<Taint>) -> Option<Untraced> {
+        self.untraced(taint, self.new_plans(taint.outdating()))
+    }
+
+    fn untraced(&self, taint: &Arc<Taint>, new_plans: Option<NewPlans>) -> Option<Untraced> {
         let (node, ledger) = (self.node, &self.node.cx.ledger);
         let differs = |key, shard: &Shard| match (key, shard) {
             (ShardKey::Tasks(batch), Shard::Tasks(runs)) => {
@@ -144,11 +169,13 @@ impl<'a> Inspector<'a> {
         let has_causes = disputes > 0
             || taint.has_causes
             || batches.iter().any(|(batch, runs)| Marked::of(*batch, runs).has_causes());
-        let new_plan = has_causes && node.plans.len() != taint.plans;
+        let new_plan = has_causes && node.plans.len() != taint.plans || new_plans.is_some();
         if batches.is_empty() && twins.is_empty() && disputes == taint.disputes && !new_plan {
             taint.checked.store(ledger.version(), Relaxed);
             return None;
         }
+        // Skips alone are no reason to wake the plans that doze.
+        let plans = BTreeMap::from_iter(if has_causes { self.definitions() } else { Vec::new() });
         Some(Untraced {
             earlier: taint.clone(),
             batches,
@@ -156,14 +183,17 @@ impl<'a> Inspector<'a> {
             disputed: self.disputed_names(),
             bound: node.names.rolls().bound_names().take_while(|_| has_causes).collect(),
             disputes,
-            // Skips alone are no reason to wake the plans that doze.
-            plans: if has_causes {
-                self.definitions().into_iter().collect()
-            } else {
-                BTreeMap::new()
-            },
+            rivals: self.rivals_of(plans.keys().copied()),
+            plans,
+            new_plans,
             version: ledger.version(),
         })
+    }
+
+    fn rivals_of(&self, ids: impl Iterator<Item = PlanId>) -> BTreeSet<(PlanId, PlanId)> {
+        let plans = &self.node.plans;
+        let pairs = |id| plans.rivals(id).chain(plans.outvoted_by(id)).map(move |it| (id, it));
+        ids.flat_map(pairs).collect()
     }
 
     /// Spares this inspection the tracing.
@@ -172,16 +202,25 @@ impl<'a> Inspector<'a> {
     }
 
     pub fn taint(&self) -> &Arc<Taint> {
+        self.marks().outdating.get_or_init(|| {
+            let none = Arc::default();
+            self.new_plans(&none).map_or_else(Arc::default, |new| Arc::new(new.trace(&none)))
+        });
+        self.marks()
+    }
+
+    /// The same, perhaps without the reach of revisions.
+    pub(super) fn marks(&self) -> &Arc<Taint> {
         self.taint.get_or_init(|| {
             let none = Arc::default();
-            self.outdates(&none).map_or(none, |untraced| Arc::new(untraced.trace()))
+            self.untraced(&none, None).map_or(none, |untraced| Arc::new(untraced.trace()))
         })
     }
 
     /// The withdrawn task that this one is or stands on, with the reason.
     pub fn withdrawal(&self, task: TaskId) -> Option<(TaskId, &'a Withdrawal)> {
         let marked = |task| Some((task, self.cell(task)?.withdrawn()?));
-        marked(task).or_else(|| marked(*self.taint().on_withdrawn.get(&task)?))
+        marked(task).or_else(|| marked(*self.marks().on_withdrawn.get(&task)?))
     }
 
     /// Whether the task is withdrawn, or a read of these bytes of it is refused for an equal result that is.
@@ -191,12 +230,12 @@ impl<'a> Inspector<'a> {
             copies.iter().any(|it| it.item.blob.hash == hash && self.withdrawal_of(it).is_some())
         };
         self.withdrawal(task).is_some()
-            || self.taint().has_causes && self.plan(task.plan).is_some_and(is_refused)
+            || self.marks().has_causes && self.plan(task.plan).is_some_and(is_refused)
     }
 
     /// A flagged name that the task stands on.
     pub fn flagged_input(&self, task: TaskId) -> Option<&str> {
-        self.taint().on_flagged.get(&task).map(|name| &**name)
+        self.marks().on_flagged.get(&task).map(|name| &**name)
     }
 }
 
@@ -207,10 +246,7 @@ impl Untraced {
         let mut twins = self.earlier.twins.clone();
         twins.extend(self.twins.clone());
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
-        let mut readers = Prefixes::default();
-        for (&id, plan) in &self.plans {
-            readers.insert(plan.inputs_outline(), id);
-        }
+        let graph = Graph::new(&self.plans, &marked);
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
                 let indices = those(marks).iter().cloned().flatten();
@@ -220,8 +256,23 @@ impl Untraced {
                 })
             })
         };
+        let ranges = marked.iter().flat_map(|(batch, marks)| {
+            marks.withdrawn.iter().map(|tasks| TaskId::range(batch.plan, tasks.clone()))
+        });
+        let (mut withdrawn, mut copies) = (RangeSet::from_iter(ranges), Vec::new());
         for (task, name) in named(|it| &it.withdrawn) {
-            self.spread(&marked, &twins, &readers, (Some(task), name), task, &mut on_withdrawn);
+            if !graph.is(task, |it| &it.skipped) {
+                graph.spread(&twins, (Some(task), name), task, &mut on_withdrawn);
+            }
+            copies.extend(graph.copies(task, &self.rivals).into_iter().map(|it| (it, task)));
+        }
+        for (copy, task) in copies {
+            withdrawn.insert(alone(copy));
+            on_withdrawn.insert(alone(copy), task);
+            if !graph.is(copy, |it| &it.skipped) {
+                let name = self.plans[&copy.plan].name(copy.index);
+                graph.spread(&twins, (Some(copy), name), task, &mut on_withdrawn);
+            }
         }
         // The first cause found is the one kept, so the names that readers are refused go first.
         let mut acceptances = FxHashMap::<_, u32>::default();
@@ -239,66 +290,29 @@ impl Untraced {
         let none = AllTwins::new();
         for source in disputed.chain(flagged.map(|(task, name)| (Some(task), name))) {
             let cause = Arc::from(&*source.1);
-            self.spread(&marked, &none, &readers, source, cause, &mut on_flagged);
+            graph.spread(&none, source, cause, &mut on_flagged);
         }
         let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
         let has_causes = marked.values().any(Marked::has_causes);
-        Taint { marked, twins, on_withdrawn, on_flagged, plans, disputes, has_causes, checked }
-    }
-
-    /// Gives `cause` to every task that has none, and stands on this name as that task, or one of
-    /// its `twins`, made it.
-    fn spread<C: Clone + Eq>(
-        &self,
-        marked: &BTreeMap<BatchId, Marked>,
-        twins: &AllTwins,
-        readers: &Prefixes,
-        (mut maker, mut name): (Option<TaskId>, String),
-        cause: C,
-        reached: &mut RangeMap<TaskId, C>,
-    ) {
-        let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
-        let is_filed = |a: TaskId, b: TaskId| {
-            twins.get(&(BatchId::of(a), b.plan)).is_some_and(|it| it.has(a.index))
+        let outdating = match &self.new_plans {
+            Some(new) => Arc::new(new.trace(self.earlier.outdating())).into(),
+            None => self.earlier.outdating.clone(),
         };
-        // Two that were only alike are flagged once both have accepted, unless they are twins too.
-        let is_decided = |task: TaskId| {
-            let marks = marked.get(&BatchId::of(task));
-            marks.is_some_and(|it| it.decided.iter().any(|tasks| tasks.contains(&task.index)))
-        };
-        let are_equal = |a: TaskId, b: TaskId| {
-            let are_alike = is_filed(a.max(b), a.min(b)) && !(is_decided(a) && is_decided(b));
-            a == b || is_filed(a.min(b), a.max(b)) || are_alike
-        };
-        loop {
-            for plan in BTreeSet::from_iter(readers.above(name.as_bytes())) {
-                let definition = &self.plans[&plan];
-                definition.consumers(&name, |readers, _| {
-                    // A plan that makes the name too reads its own result.
-                    let own = definition.producer(&name).map(|index| TaskId { plan, index });
-                    if own.is_none_or(|own| maker.is_some_and(|maker| are_equal(maker, own))) {
-                        let gaps: Vec<_> = reached.gaps(&TaskId::range(plan, readers)).collect();
-                        for gap in &gaps {
-                            reached.insert(gap.clone(), cause.clone());
-                        }
-                        unfollowed.extend(gaps);
-                    }
-                });
-            }
-            let task = loop {
-                let Some(mut tasks) = unfollowed.pop() else { return };
-                let task = tasks.start;
-                tasks.start.index += 1;
-                if !tasks.is_empty() {
-                    unfollowed.push(tasks);
-                }
-                let mut skipped =
-                    marked.get(&BatchId::of(task)).into_iter().flat_map(|it| &it.skipped);
-                if !skipped.any(|tasks| tasks.contains(&task.index)) {
-                    break task;
-                }
-            };
-            (maker, name) = (Some(task), self.plans[&task.plan].name(task.index));
+        Taint {
+            marked,
+            twins,
+            named: withdrawn,
+            on_withdrawn,
+            on_flagged,
+            outdating,
+            plans,
+            disputes,
+            has_causes,
+            checked,
         }
     }
+}
+
+fn alone(task: TaskId) -> Range<TaskId> {
+    TaskId::range(task.plan, task.alone())
 }

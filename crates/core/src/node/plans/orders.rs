@@ -105,6 +105,25 @@ impl PlansMut<'_> {
         for tasks in tasks {
             self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, id, at));
         }
+        if matches!(order, Order::Withdraw { .. }) {
+            self.withdraw_copies(plan, tasks);
+        }
+    }
+
+    /// A planner who can see a task's rival or successor may mean just the one that is named. Any other
+    /// means the work itself, whatever plans other nodes have made of it.
+    fn withdraw_copies(&mut self, plan: PlanId, tasks: &[Range<u32>]) {
+        // A start that finishes an order has yet to take up the plans that would tell.
+        if !self.cx.has_recovered() || self.plans.is_contested(plan) {
+            return;
+        }
+        let replaced = self.plans.replaced(plan);
+        for tasks in tasks.iter().flat_map(|tasks| replaced.gaps(tasks)) {
+            self.cx.ledger.apply(plan, tasks, |_, cell| {
+                let withdrawn = Some(cell.withdrawn()?.for_copies());
+                Some(TaskCell::of_orders(Orders { withdrawn, ..Orders::default() }))
+            });
+        }
     }
 }
 

@@ -142,3 +142,15 @@ fn a_redo_reads_as_it_did_though_its_original_gains_or_loses_a_tag() {
         assert_eq!(inputs(&bench, "b/route"), [wanted]);
     }
 }
+
+#[test]
+fn a_redo_that_release_0_5_made_of_a_revisions_task_follows_its_input() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &survey("1", "old"));
+    bench.submit(0, &small("q", &[("route", "", &["map"])]));
+    revise(&mut bench, 0, p, survey("2", "old")).unwrap();
+    let redone = format!("again/{}", current(&bench, "route"));
+    bench.submit(0, &small("again", &[(&redone, "", &[&current(&bench, "map")])]));
+    revise(&mut bench, 0, p, survey("3", "old")).unwrap();
+    assert_eq!(inputs(&bench, &redone), [current(&bench, "map")]);
+}

@@ -30,6 +30,9 @@ pub(super) struct Row {
     /// The first that no longer has it, unless another plan's revision replaced it.
     pub until: Option<usize>,
     pub is_doubted: bool,
+    /// These are its task's marks, for a result that is not read again.
+    pub is_revised: bool,
+    pub is_outdated: bool,
     /// It is skipped, or accepted and known to be empty.
     pub is_fileless: bool,
 }
@@ -43,6 +46,8 @@ impl Row {
             since: 0,
             until: None,
             is_doubted: task.withdrawn || task.flagged,
+            is_revised: task.replaced,
+            is_outdated: task.outdated.is_some(),
             is_fileless: matches!(
                 (task.state, task.empty),
                 (TaskState::Skipped, _) | (TaskState::Accepted, Some(true))
@@ -234,6 +239,8 @@ async fn page(
             since: 0,
             until: None,
             is_doubted: false,
+            is_revised: false,
+            is_outdated: false,
             is_fileless: false,
         }
     });

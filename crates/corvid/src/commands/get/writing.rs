@@ -142,7 +142,7 @@ impl Writer<'_> {
         self.check_compared(name, content).await?;
         if content.empty {
             self.report.empty += 1;
-            self.report.flagged += u64::from(content.flagged);
+            self.report.count_doubts(content);
             self.settled.insert(name.to_owned(), Written::Empty);
             return Ok(());
         }
@@ -192,7 +192,7 @@ impl Writer<'_> {
                 self.report.failures.push(format!("{name}: {error:#}"));
             }
             self.report.moved += u64::from(moved);
-            self.report.flagged += u64::from(content.flagged);
+            self.report.count_doubts(&content);
             let (count, written) = match content.provisional {
                 true => (&mut self.report.provisional, Written::Provisional),
                 false => (&mut self.report.accepted, Written::Accepted),

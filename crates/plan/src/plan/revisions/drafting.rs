@@ -55,6 +55,10 @@ struct Drafting<'p> {
     followers: BTreeSet<TaskId>,
     replaced: BTreeSet<TaskId>,
     left_behind: BTreeSet<&'p str>,
+    /// The plans whose withdrawn tasks it does not take along.
+    left_withdrawn: BTreeSet<&'p str>,
+    /// The file's tasks that are withdrawn, and that it does not change.
+    revived: Vec<u32>,
     /// The tasks that get editions, in the file and in each plan that has been asked about.
     with_editions: BTreeMap<Option<PlanId>, BTreeSet<u32>>,
 }
@@ -106,6 +110,8 @@ impl Plan {
             followers: BTreeSet::new(),
             replaced: BTreeSet::new(),
             left_behind: BTreeSet::new(),
+            left_withdrawn: BTreeSet::new(),
+            revived: Vec::new(),
             with_editions: BTreeMap::new(),
         };
         let name = &drafting.relatives[&first].plan.def.name;
@@ -175,7 +181,7 @@ impl<'p> Drafting<'p> {
         Ok(())
     }
 
-    fn is_kept(&self, task: u32, old: &Version<'p>) -> Result<bool, PlanError> {
+    fn is_kept(&mut self, task: u32, old: &Version<'p>) -> Result<bool, PlanError> {
         let Some(health) = self.health(old.task) else {
             let cause = format!("this node does not follow {}; ask the plan's home", old.name);
             return Err(PlanError::of_plan(cause));
@@ -218,6 +224,10 @@ impl<'p> Drafting<'p> {
                 Health::Done | Health::Irreplaceable | Health::Halted => true,
                 Health::Gone | Health::Lost => true,
                 Health::Broken | Health::Cancelled => false,
+                Health::Withdrawn => {
+                    self.revived.push(task);
+                    false
+                }
             })
     }
 
@@ -357,6 +367,20 @@ impl<'p> Drafting<'p> {
                  reads the old results; revise it too"
             )
         };
+        let warn_of_withdrawn = |plan| {
+            format!(
+                "plan {plan} has withdrawn tasks that read the old results, and those do not run \
+                 again; correct and revise it too"
+            )
+        };
+        let is_unchanged =
+            |&&task: &&u32| !self.file.inputs(task).iter().any(|it| self.fresh.contains(it));
+        let revived = self.revived.iter().find(is_unchanged).map(|&task| {
+            let name = self.file.name(task);
+            format!(
+                "{name} is withdrawn, and runs again with the same program, arguments and inputs"
+            )
+        });
         let mut revised = Revised {
             plan: None,
             kept: all.saturating_sub(to_run),
@@ -371,6 +395,8 @@ impl<'p> Drafting<'p> {
                 .iter()
                 .map(warn)
                 .chain(forked.iter().map(warn_of_fork))
+                .chain(self.left_withdrawn.iter().map(warn_of_withdrawn))
+                .chain(revived)
                 .chain(self.spared.take())
                 .collect(),
         };

@@ -11,7 +11,7 @@ impl<'p> Versions<'p> {
             (plan.inputs(task.index), self.written(&Version::of(task, plan)));
         for (position, input) in (0..).zip(&mut inputs) {
             let plain = self.plain(input).len();
-            if plain < input.len() && !written.names(position, input) {
+            if plain < input.len() && !self.has_written(&written, position, input) {
                 input.truncate(plain);
             }
         }
@@ -25,8 +25,7 @@ impl<'p> Versions<'p> {
             plan.consumers(dataset, |tasks, position| {
                 for task in tasks.map(|index| TaskId { plan: id, index }) {
                     if self.stands(task, plan)
-                        && (is_plain
-                            || !self.written(&Version::of(task, plan)).names(position, dataset))
+                        && (is_plain || !self.names(task, plan, position, dataset))
                     {
                         readers.push((task, plan));
                     }
@@ -34,6 +33,26 @@ impl<'p> Versions<'p> {
             });
         }
         readers
+    }
+
+    /// Whether a planner wrote just this version as the task's input at that position.
+    pub fn names(&self, task: TaskId, plan: &'p Plan, position: u32, input: &str) -> bool {
+        self.has_written(&self.written(&Version::of(task, plan)), position, input)
+    }
+
+    fn has_written(&self, written: &Version<'p>, position: u32, input: &str) -> bool {
+        written.names(position, input)
+            && self.redone_by(written).is_none_or(|it| self.written(&it).names(position, input))
+    }
+
+    /// The redos of release 0.5.0 do not record which tags a revision gave to their inputs. One of a
+    /// revision's task has that task's tag in its name, so the original can tell.
+    fn redone_by(&self, redo: &Version<'p>) -> Option<Version<'p>> {
+        let name = redo.name.strip_prefix(&redo.plan.def.name)?.strip_prefix('/')?;
+        self.plans.iter().find_map(|&(id, plan)| {
+            plan.def.revision().filter(|it| name.ends_with(&it.tag))?;
+            Some(Version::of(TaskId { plan: id, index: plan.producer(name)? }, plan))
+        })
     }
 
     /// The plain name of which this is a version.

@@ -1,52 +1,52 @@
-//! Telling that a task is built on one that a revision has replaced. A revision takes along only the
-//! readers that its node knew of, and that were not cancelled.
+//! Whether tasks that nothing is known to replace may pass for the latest of their names.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::ids::{PlanId, TaskId};
-use crate::node::inspect::Inspector;
-use crate::plan::{Outdated, Plan, Series, Versions};
+use crate::node::inspect::{Inspector, Taint};
+use crate::plan::{Outdated, Series};
 
-/// Some plans, those that they read from, and the revisions of all. It is asked away from the node's thread.
+/// How all that some plans are built on stands. It is asked away from the node's thread.
 pub struct Ancestry {
-    plans: BTreeMap<PlanId, Arc<Plan>>,
-    /// For each, those that may make its inputs.
-    makers: BTreeMap<PlanId, Vec<PlanId>>,
-    /// The name of a revision of one of them, of which only the header has come.
+    taint: Arc<Taint>,
+    /// The name of a revision of one of those, of which only the header has come.
     pub awaited: Option<String>,
+}
+
+impl Ancestry {
+    /// Refuses a task that is outdated, unless only by a version that a planner has named.
+    pub fn check(&self, mut tasks: impl Iterator<Item = TaskId>) -> Result<(), (TaskId, Outdated)> {
+        tasks.try_for_each(|task| match self.taint.validity(task).outdated {
+            Some(cause) if !cause.is_named => Err((task, cause)),
+            _ => Ok(()),
+        })
+    }
 }
 
 impl Inspector<'_> {
     pub fn ancestry(&self, of: impl Iterator<Item = PlanId>) -> Ancestry {
-        let (plans, mut found) = (&self.node.plans, BTreeMap::new());
-        let mut open = Vec::from_iter(of.filter(|_| plans.has_revisions()));
-        let mut makers = BTreeMap::new();
-        while let Some(id) = open.pop() {
-            let Some(plan) = self.plan(id).filter(|_| !found.contains_key(&id)) else { continue };
-            found.insert(id, plan.clone());
-            let upstream = Vec::from_iter(plans.makers_under(plan.inputs_outline().prefixes()));
-            open.extend(plans.next_of_kin(id).iter().chain(&upstream));
-            makers.insert(id, upstream);
-        }
-        let revises_one = |name: &&String| {
-            let number = name.rsplit_once("@r").and_then(|(_, digits)| digits.parse().ok());
-            number.is_some_and(|n| {
-                found.values().any(|it| Series::Revisions.name(&it.def().name, n) == **name)
-            })
-        };
-        let headers = plans.undefined().filter_map(|id| self.node.cx.ledger.header(id));
-        Ancestry {
-            awaited: headers.map(|header| &header.name).find(revises_one).cloned(),
-            plans: found,
-            makers,
-        }
+        Ancestry { taint: self.taint().clone(), awaited: self.awaited_revision(of).map(Into::into) }
     }
-}
 
-impl Ancestry {
-    pub fn check(&self, tasks: impl Iterator<Item = TaskId>) -> Result<(), Outdated> {
-        Versions::new(self.plans.iter().map(|(&id, plan)| (id, &**plan)).collect())
-            .check(tasks, &self.makers)
+    fn awaited_revision(&self, of: impl Iterator<Item = PlanId>) -> Option<&str> {
+        let plans = &self.node.plans;
+        let headers = plans.undefined().filter_map(|id| self.node.cx.ledger.header(id));
+        let numbered = |name: &str| name.rsplit_once("@r")?.1.parse().ok();
+        let awaited =
+            Vec::from_iter(headers.filter_map(|it| Some((&*it.name, numbered(&it.name)?))));
+        let (mut open, mut seen) =
+            (Vec::from_iter(of.filter(|_| !awaited.is_empty())), BTreeSet::new());
+        while let Some(id) = open.pop() {
+            let Some(plan) = self.plan(id).filter(|_| seen.insert(id)) else { continue };
+            let revises_it =
+                |it: &&(&str, u32)| Series::Revisions.name(&plan.def().name, it.1) == it.0;
+            if let Some((name, _)) = awaited.iter().find(revises_it) {
+                return Some(name);
+            }
+            open.extend(plans.next_of_kin(id));
+            open.extend(plans.makers_under(plan.inputs_outline().prefixes()));
+        }
+        None
     }
 }

@@ -43,6 +43,8 @@ impl<'p> Drafting<'p> {
                 // Its home makes it again.
             } else if is_ahead || self.health(task).is_none() {
                 self.left_behind.insert(&written.plan.def.name);
+            } else if self.health(task) == Some(Health::Withdrawn) {
+                self.left_withdrawn.insert(&self.origin(task).def.name);
             } else {
                 self.take_along(task, plan);
             }
@@ -118,11 +120,13 @@ impl<'p> Drafting<'p> {
     }
 
     /// The sides of a fork can be joined only if all are copies of one task that a planner wrote, and
-    /// none is cancelled.
+    /// none is cancelled or withdrawn.
     fn needs_a_choice(&self, plan: &'p Plan, task: TaskId) -> bool {
         let differ = |pair: &[Version<'p>]| {
             self.versions.written(&pair[0]).task != self.versions.written(&pair[1]).task
-                || pair.iter().any(|it| self.is_cancelled(it.task))
+                || pair.iter().any(|it| {
+                    self.is_cancelled(it.task) || self.health(it.task) == Some(Health::Withdrawn)
+                })
         };
         let stays_forked =
             |plain: &String| !self.fresh.contains(plain) && self.versions.latest(plain).is_err();

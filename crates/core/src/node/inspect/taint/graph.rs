@@ -1,0 +1,123 @@
+//! Following a withdrawal or a flag from its task to all that is derived from that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeMap;
+
+use super::{AllTwins, Marked, alone};
+use crate::ids::{PlanId, TaskId};
+use crate::ledger::BatchId;
+use crate::plan::{Plan, Prefixes};
+
+pub(super) struct Graph<'a> {
+    plans: &'a BTreeMap<PlanId, Arc<Plan>>,
+    marked: &'a BTreeMap<BatchId, Marked>,
+    readers: Prefixes,
+    makers: Prefixes,
+    /// For each plan, its editions and the revisions that replace any of its tasks.
+    derived: BTreeMap<PlanId, Vec<PlanId>>,
+}
+
+impl<'a> Graph<'a> {
+    pub fn new(
+        plans: &'a BTreeMap<PlanId, Arc<Plan>>,
+        marked: &'a BTreeMap<BatchId, Marked>,
+    ) -> Self {
+        let (mut readers, mut makers) = (Prefixes::default(), Prefixes::default());
+        let mut derived = BTreeMap::<_, Vec<_>>::new();
+        for (&id, plan) in plans {
+            readers.insert(plan.inputs_outline(), id);
+            makers.insert(plan.outputs_outline(), id);
+            let replaced = plan.def().revision().into_iter().flat_map(|it| &it.replaces);
+            for source in replaced.map(|it| it.0).chain(plan.def().edition().map(|it| it.of)) {
+                derived.entry(source).or_default().push(id);
+            }
+        }
+        Self { plans, marked, readers, makers, derived }
+    }
+
+    pub fn is(&self, task: TaskId, those: fn(&Marked) -> &Vec<Range<u32>>) -> bool {
+        let marks = self.marked.get(&BatchId::of(task));
+        marks.is_some_and(|it| those(it).iter().any(|tasks| tasks.contains(&task.index)))
+    }
+
+    /// The other tasks that do the work of this withdrawn one, and for which its withdrawal holds.
+    pub fn copies(&self, named: TaskId, rivals: &BTreeSet<(PlanId, PlanId)>) -> BTreeSet<TaskId> {
+        let is_for_copies = self.is(named, |it| &it.with_copies);
+        let (mut found, mut open) = (BTreeSet::new(), vec![named]);
+        while let Some(task) = open.pop() {
+            let source = &self.plans[&task.plan];
+            let derived = self.derived.get(&task.plan).into_iter().flatten().filter_map(|&id| {
+                let plan = &self.plans[&id];
+                let index = match plan.def().edition() {
+                    Some(edition) => plan.producer(&(source.name(task.index) + &edition.tag)),
+                    None => plan.copy_of(task, source).filter(|_| is_for_copies),
+                };
+                Some(TaskId { plan: id, index: index? })
+            });
+            let rivals = rivals.range((task.plan, PlanId([0; 8]))..=(task.plan, PlanId([255; 8])));
+            let namesakes = rivals.filter(|_| is_for_copies).filter_map(|&(_, plan)| {
+                let index = self.plans.get(&plan)?.producer(&source.name(task.index))?;
+                Some(TaskId { plan, index })
+            });
+            open.extend(derived.chain(namesakes).filter(|&it| it != named && found.insert(it)));
+        }
+        found
+    }
+
+    /// Gives `cause` to every task that has none, and is one of the `twins` of that task, or stands on
+    /// this name as either made it.
+    pub fn spread<C: Clone + Eq>(
+        &self,
+        twins: &AllTwins,
+        (mut maker, mut name): (Option<TaskId>, String),
+        cause: C,
+        reached: &mut RangeMap<TaskId, C>,
+    ) {
+        let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
+        let is_filed = |a: TaskId, b: TaskId| {
+            twins.get(&(BatchId::of(a), b.plan)).is_some_and(|it| it.has(a.index))
+        };
+        // Two that were only alike are flagged once both have accepted, unless they are twins too.
+        let is_decided = |task| self.is(task, |it| &it.decided);
+        let are_equal = |a: TaskId, b: TaskId| {
+            let are_alike = is_filed(a.max(b), a.min(b)) && !(is_decided(a) && is_decided(b));
+            a == b || is_filed(a.min(b), a.max(b)) || are_alike
+        };
+        let mut is_skipped = false;
+        loop {
+            let mut reach = |tasks: Range<TaskId>| {
+                let gaps = Vec::from_iter(reached.gaps(&tasks));
+                reached.extend(gaps.iter().map(|gap| (gap.clone(), cause.clone())));
+                unfollowed.extend(gaps);
+            };
+            let own = |plan| Some(TaskId { plan, index: self.plans.get(&plan)?.producer(&name)? });
+            // Nothing stands on a task that was skipped.
+            if !is_skipped {
+                for plan in BTreeSet::from_iter(self.readers.above(name.as_bytes())) {
+                    self.plans[&plan].consumers(&name, |readers, _| {
+                        // A plan that makes the name too reads its own result.
+                        if own(plan).is_none_or(|own| maker.is_some_and(|it| are_equal(it, own))) {
+                            reach(TaskId::range(plan, readers));
+                        }
+                    });
+                }
+                if let Some(task) = maker.filter(|_| !twins.is_empty()) {
+                    let others = BTreeSet::from_iter(self.makers.above(name.as_bytes()));
+                    let others = others.into_iter().filter(|&it| it != task.plan).filter_map(own);
+                    others.filter(|&it| are_equal(task, it)).for_each(|it| reach(alone(it)));
+                }
+            }
+            let Some(mut tasks) = unfollowed.pop() else { return };
+            let task = tasks.start;
+            tasks.start.index += 1;
+            if !tasks.is_empty() {
+                unfollowed.push(tasks);
+            }
+            is_skipped = self.is(task, |it| &it.skipped);
+            (maker, name) = (Some(task), self.plans[&task.plan].name(task.index));
+        }
+    }
+}

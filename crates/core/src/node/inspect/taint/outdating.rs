@@ -1,0 +1,217 @@
+//! Which tasks revisions have replaced, and which are built on those. A revision takes along only the
+//! readers that its node knew of, that follow the name, and that were neither cancelled nor withdrawn.
+//!
+//! That depends on the plans alone. So when some come, only they and those downstream are traced again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::{RangeMap, RangeSet};
+
+use super::alone;
+use crate::ids::{PlanId, TaskId};
+use crate::node::inspect::Inspector;
+use crate::plan::{Outdated, Plan, Prefixes, Versions};
+
+#[derive(Clone, Default)]
+pub(super) struct Outdating {
+    /// Or dropped.
+    pub replaced: RangeSet<TaskId>,
+    /// Revisions that were made apart have given their names several versions.
+    pub forked: RangeSet<TaskId>,
+    pub outdated: RangeMap<TaskId, Outdated>,
+    /// Those that it covers, and the same by their inputs.
+    plans: BTreeSet<PlanId>,
+    readers: Prefixes,
+}
+
+/// What has to be traced for plans that have come.
+pub(super) struct NewPlans {
+    new: BTreeSet<PlanId>,
+    /// Those whose tasks may stand otherwise now.
+    touched: BTreeSet<PlanId>,
+    /// All of these, and those that tell how their inputs stand.
+    plans: BTreeMap<PlanId, Arc<Plan>>,
+    rivals: BTreeSet<(PlanId, PlanId)>,
+}
+
+fn all_of(plan: PlanId) -> Range<TaskId> {
+    TaskId::range(plan, 0..u32::MAX)
+}
+
+impl Inspector<'_> {
+    pub(super) fn new_plans(&self, known: &Outdating) -> Option<NewPlans> {
+        let plans = &self.node.plans;
+        if !plans.has_revisions() || plans.len() <= known.plans.len() {
+            return None;
+        }
+        let ids = plans.in_memory().map(|(id, _)| id).chain(plans.filed.ids());
+        let new = BTreeSet::from_iter(ids.filter(|id| !known.plans.contains(id)).copied());
+        let (touched, around) = if known.plans.is_empty() {
+            (new.clone(), Vec::new())
+        } else {
+            self.reach(&new, known)
+        };
+        let needed = new.iter().chain(&touched).chain(&around);
+        Some(NewPlans {
+            plans: needed.filter_map(|&id| Some((id, self.plan(id)?.clone()))).collect(),
+            rivals: self.rivals_of(touched.iter().chain(&around).copied()),
+            new,
+            touched,
+        })
+    }
+
+    /// The plans that the new ones touch, and those around them that have to be looked at too.
+    fn reach(&self, new: &BTreeSet<PlanId>, known: &Outdating) -> (BTreeSet<PlanId>, Vec<PlanId>) {
+        let plans = &self.node.plans;
+        let matters = |&id: &PlanId| {
+            known.replaced.overlaps(&all_of(id)) || known.outdated.overlaps(&all_of(id))
+        };
+        // Its editions, rivals and revisions, or the plan of which it is one.
+        let namesakes = |plan: &Plan| plans.makers_under(plan.outputs_outline().prefixes());
+        let makers = |plan: &Plan| plans.makers_under(plan.inputs_outline().prefixes());
+        let has_news = |plan: &Arc<Plan>| {
+            plan.def().revision().is_some()
+                || makers(plan).iter().chain(&namesakes(plan)).any(matters)
+        };
+        if !new.iter().filter_map(|&id| self.plan(id)).any(has_news) {
+            return Default::default();
+        }
+        let (mut touched, mut around) = (BTreeSet::new(), Vec::new());
+        let mut open = Vec::from_iter(new.iter().copied());
+        while let Some(id) = open.pop() {
+            let Some(plan) = self.plan(id).filter(|_| touched.insert(id)) else { continue };
+            let outputs = plan.outputs_outline().prefixes();
+            open.extend(outputs.flat_map(|prefix| known.readers.around(prefix)));
+            open.extend(namesakes(plan).into_iter().chain(plans.next_of_kin(id)));
+            around.extend(makers(plan).into_iter().filter(matters));
+            around.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
+        }
+        (touched, around)
+    }
+}
+
+impl NewPlans {
+    pub fn are_in(&self, traced: &Outdating) -> bool {
+        self.new.is_subset(&traced.plans)
+    }
+
+    pub fn trace(&self, earlier: &Outdating) -> Outdating {
+        let mut traced = earlier.clone();
+        traced.plans.extend(&self.new);
+        for (&id, plan) in self.plans.iter().filter(|it| self.new.contains(it.0)) {
+            traced.readers.insert(plan.inputs_outline(), id);
+        }
+        if !self.touched.is_empty() {
+            let versions = Versions::new(self.plans.iter().map(|(&id, it)| (id, &**it)).collect());
+            self.note_replaced(&versions, &mut traced);
+            self.spread(&versions, &mut traced);
+        }
+        traced
+    }
+
+    fn touched(&self) -> impl Iterator<Item = (PlanId, &Plan)> {
+        self.touched.iter().filter_map(|&id| Some((id, &**self.plans.get(&id)?)))
+    }
+
+    fn note_replaced(
+        &self,
+        versions: &Versions,
+        Outdating { replaced, forked, .. }: &mut Outdating,
+    ) {
+        for (id, plan) in self.touched() {
+            let Some(revision) = plan.def().revision() else { continue };
+            replaced.extend(revision.replaced().map(|(of, tasks)| TaskId::range(of, tasks)));
+            forked.remove(all_of(id));
+            for task in (0..plan.task_count()).map(|index| TaskId { plan: id, index }) {
+                let live = versions.live(&plan.plain_name(task.index));
+                if live.iter().all(|it| it.task != task) {
+                    replaced.insert(alone(task));
+                } else if live.len() > 1 {
+                    forked.insert(alone(task));
+                }
+            }
+        }
+        for (id, rival) in &self.rivals {
+            let Some((plan, other)) = self.plans.get(id).zip(self.plans.get(rival)) else {
+                continue;
+            };
+            let runs = Vec::from_iter(replaced.overlapping(all_of(*id)).cloned());
+            let tasks = runs.into_iter().flat_map(|it| it.start.index..it.end.index);
+            let names = tasks.filter(|&it| it < plan.task_count()).map(|it| plan.name(it));
+            let namesakes = names.filter_map(|name| other.producer(&name));
+            replaced.extend(namesakes.map(|index| alone(TaskId { plan: *rival, index })));
+        }
+    }
+
+    fn spread(&self, versions: &Versions, Outdating { replaced, outdated, .. }: &mut Outdating) {
+        let (mut readers, mut editions) = (Prefixes::default(), Prefixes::default());
+        for (id, plan) in self.touched() {
+            outdated.remove(all_of(id));
+            readers.insert(plan.inputs_outline(), id);
+            if plan.def().edition().is_some() {
+                editions.insert(plan.outputs_outline(), id);
+            }
+        }
+        // Each run has its cause, unless it is replaced itself. Those that only a named version
+        // outdates come last, so that a task gets such a cause only if it has no other.
+        let mut open = [Vec::new(), Vec::new()];
+        for &id in self.plans.keys() {
+            open[0].extend(replaced.overlapping(all_of(id)).map(|tasks| (tasks.clone(), None)));
+            for (tasks, &cause) in outdated.overlapping(all_of(id)) {
+                open[usize::from(cause.is_named)].push((tasks.clone(), Some(cause)));
+            }
+        }
+        let mut by_name = Vec::new();
+        for is_named in [false, true] {
+            let mut open = std::mem::take(&mut open[usize::from(is_named)]);
+            let mut reached = std::mem::take(&mut by_name);
+            loop {
+                for (tasks, cause) in reached.drain(..) {
+                    let unreplaced = replaced.gaps(&tasks);
+                    let gaps = Vec::from_iter(
+                        unreplaced.flat_map(|it| Vec::from_iter(outdated.gaps(&it))),
+                    );
+                    outdated.extend(gaps.iter().map(|gap| (gap.clone(), cause)));
+                    open.extend(gaps.into_iter().map(|gap| (gap, Some(cause))));
+                }
+                let Some((mut tasks, cause)) = open.pop() else { break };
+                let (source, maker) = (tasks.start, &self.plans[&tasks.start.plan]);
+                if source.index >= maker.task_count() {
+                    continue;
+                }
+                tasks.start.index += 1;
+                open.extend((!tasks.is_empty()).then_some((tasks, cause)));
+                let name = maker.name(source.index);
+                let cause_for =
+                    |reader| cause.unwrap_or(Outdated { input: source, reader, is_named: false });
+                let is_version = maker.plain_name(source.index) != name;
+                for id in BTreeSet::from_iter(readers.above(name.as_bytes())) {
+                    let plan = &self.plans[&id];
+                    // No revision gives an edition's tag to an input.
+                    let is_edition = maker.def().edition().is_some() && id != source.plan;
+                    plan.consumers(&name, |tasks, position| {
+                        let cause = cause_for(TaskId { plan: id, index: tasks.start });
+                        if is_named || !(is_version || is_edition) {
+                            return reached.push((TaskId::range(id, tasks), cause));
+                        }
+                        for task in tasks.map(|index| TaskId { plan: id, index }) {
+                            if is_edition || versions.names(task, plan, position, &name) {
+                                by_name.push((alone(task), Outdated { is_named: true, ..cause }));
+                            } else {
+                                reached.push((alone(task), cause));
+                            }
+                        }
+                    });
+                }
+                for id in editions.around(name.as_bytes()).take_while(|_| cause.is_none()) {
+                    let (plan, edition) = (&self.plans[&id], self.plans[&id].def().edition());
+                    let index = edition.and_then(|it| plan.producer(&[&*name, &it.tag].concat()));
+                    let task = index.map(|index| TaskId { plan: id, index });
+                    reached.extend(task.map(|task| (alone(task), cause_for(task))));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! How far a withdrawal and a revision reach, in whatever order the plans come.
+
+use std::sync::Arc;
+
+use corvid_core::node::inspect::Taint;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::bench::KIND;
+
+fn withdraw(bench: &mut Bench, node: usize, plan: PlanId) {
+    order(bench, node, plan, Order::Withdraw { reason: "steep".into(), successor: None });
+}
+
+/// Whether the task that now stands for the name is withdrawn, and whether it is outdated.
+fn validity(bench: &Bench, name: &str) -> [bool; 2] {
+    let node = bench.hosts[0].node.inspect(0);
+    let found = node.taint().validity(node.producer(&node.latest(name).unwrap()).unwrap());
+    [found.withdrawn, found.outdated.is_some()]
+}
+
+fn meshes(word: &str) -> PlanDef {
+    small("meshes", &[("mesh", word, &[])])
+}
+
+fn routes() -> PlanDef {
+    small("routes", &[("route", "", &["mesh"]), ("drive", "", &["route"])])
+}
+
+#[test]
+fn a_withdrawal_that_crosses_a_revision_holds_for_the_copies_that_it_took_along() {
+    let mut bench = Bench::new();
+    let [p, q] = [meshes("1"), routes()].map(|plan| bench.submit(0, &plan));
+    meet(&mut bench);
+    withdraw(&mut bench, 1, q);
+    for word in ["2", "3"] {
+        assert_eq!(revise(&mut bench, 0, p, meshes(word)), Ok([0, 3, 0]));
+    }
+    meet(&mut bench);
+    assert_eq!([validity(&bench, "route"), validity(&bench, "drive")], [[true, false]; 2]);
+    assert_eq!(revise(&mut bench, 0, p, meshes("4")), Ok([0, 1, 0]));
+    revise(&mut bench, 0, q, routes()).unwrap();
+    assert_eq!(validity(&bench, "drive"), [false; 2]);
+}
+
+#[test]
+fn a_withdrawal_of_a_result_that_is_known_to_be_replaced_spares_its_successor() {
+    let mut bench = Bench::new();
+    let [p, q] = [meshes("1"), routes()].map(|plan| bench.submit(0, &plan));
+    revise(&mut bench, 0, p, meshes("2")).unwrap();
+    withdraw(&mut bench, 0, q);
+    assert_eq!(validity(&bench, "drive"), [false; 2]);
+}
+
+#[test]
+fn a_withdrawal_holds_for_a_rival_unless_its_planner_could_see_both() {
+    for sees_both in [false, true] {
+        let mut bench = Bench::new();
+        let file = small("p", &[("route", "", &["raw/never"])]);
+        let first = bench.submit(0, &file);
+        Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().version = "2".into();
+        bench.restart(1, bench.hosts[1].disk.clone());
+        let blocks = vec![BlockDef { kind_version: "2".into(), ..file.blocks[0].clone() }];
+        let rival = bench.submit(1, &PlanDef { blocks, ..file });
+        if sees_both {
+            meet(&mut bench);
+        }
+        withdraw(&mut bench, 0, first);
+        meet(&mut bench);
+        let withdrawal =
+            bench.hosts[1].node.inspect(0).withdrawal(TaskId { plan: rival, index: 0 });
+        assert_eq!(withdrawal.is_some(), !sees_both);
+    }
+}
+
+/// Nodes that seldom meet submit, revise and withdraw a chain of plans, some of which name versions.
+#[test]
+fn a_trace_that_follows_the_news_equals_a_fresh_one_and_its_counts_add_up() {
+    let mut seen = [false; 3];
+    for seed in 0..24 {
+        let (mut bench, mut rng) = (Bench::new(), StdRng::seed_from_u64(seed));
+        let (mut files, mut taint) = (Vec::<(PlanId, PlanDef)>::new(), Arc::<Taint>::default());
+        for step in 0..16 {
+            let (node, earlier) = (rng.random_range(0..2), rng.random_range(0..files.len().max(1)));
+            let known = files
+                .get(earlier)
+                .filter(|it| bench.hosts[node].node.inspect(0).plan(it.0).is_some());
+            match (rng.random_range(0..8), known.cloned()) {
+                (0, _) => meet(&mut bench),
+                (1, Some((id, _))) => withdraw(&mut bench, node, id),
+                (2..5, Some((id, mut file))) => {
+                    file.blocks[0].args = vec![step.to_string()];
+                    // It is refused if it would have to choose one side of a fork.
+                    _ = bench.hosts[node].node.revise(bench.now, id, file);
+                }
+                _ => {
+                    let plain = files.get(earlier).map_or("raw/never", |it| &it.1.blocks[1].name);
+                    let version = bench.hosts[node].node.inspect(0).latest(plain).ok();
+                    let input = version.filter(|_| rng.random()).unwrap_or(plain.into());
+                    let [a, b] = ["a", "b"].map(|it| format!("{step}/{it}"));
+                    let file = small(&a, &[(&a, "", &[&input]), (&b, "", &[&a])]);
+                    files.push((bench.submit(node, &file), file));
+                }
+            }
+            let fresh = bench.hosts[0].node.inspect(0);
+            taint = fresh.outdates(&taint).map_or(taint, |it| it.trace().into());
+            for (plan, definition) in fresh.definitions() {
+                let mut sum = [0; 3];
+                for task in (0..definition.task_count()).map(|index| TaskId { plan, index }) {
+                    let [followed, fresh] = [&taint, fresh.taint()].map(|it| {
+                        let it = it.validity(task);
+                        (it.withdrawn, it.replaced, it.forked, it.outdated.map(|it| it.is_named))
+                    });
+                    assert_eq!(followed, fresh, "seed {seed}, step {step}");
+                    sum[0] += u32::from(fresh.0);
+                    sum[1] += u32::from(fresh.1);
+                    sum[2] += u32::from(fresh.3.is_some());
+                }
+                let counted = taint.count([(plan, 0..definition.task_count())]);
+                assert_eq!(
+                    [counted.withdrawn, counted.replaced, counted.outdated],
+                    sum,
+                    "seed {seed}"
+                );
+                seen = [0, 1, 2].map(|it| seen[it] || sum[it] > 0);
+            }
+        }
+    }
+    assert_eq!(seen, [true; 3]);
+}
