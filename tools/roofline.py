@@ -9,6 +9,7 @@ travels as its output. It counts if that is home by the deadline. With `--delive
 `corvid ceiling`, only outputs that name that node under `deliver` count, once they are there.
 
 The program knows every contact and fault ahead. Tasks can be split, and take their mean runtime.
+A second run takes slot time on any node that could have made the first, and moves no bytes.
 Within a step, data may cross any number of near contacts. Storage, votes, second copies, tasks'
 needs and all other inputs are free, and a task that reads results needs only that they were computed.
 """
@@ -47,6 +48,7 @@ class Machine:
     power: float
     radio_bytes_s: float | None
     down: list[list[float]]
+    unsure: bool = False
 
     def slot_s(self, start: float, end: float) -> float:
         lost = sum(
@@ -70,6 +72,12 @@ class TaskClass:
     unbound: int
     needs: dict[str, float]
     told: Sequence[tuple[int, float]] = ()
+    second_run: str = "never"
+
+    def repeats_after(self, machine: Machine) -> bool:
+        """Whether a first run on that machine must be followed by another."""
+        is_unsure = self.second_run == "if_unsure" and machine.unsure
+        return is_unsure or self.second_run == "always"
 
 
 def directed(
@@ -285,6 +293,7 @@ class Roofline:
             for node, at in heard.items()
         }
         ready = {node: at for node, at in ready.items() if at < until.get(node, 0)}
+        repeats = any(tasks.repeats_after(self.machines[node]) for node in ready)
         for node, first in ready.items():
             machine = self.machines[node]
             for step in range(self.step(first), self.step(until[node]) + 1):
@@ -304,6 +313,14 @@ class Roofline:
                     if int(maker) != number:
                         run["runs", int(maker), number] = runs
                 most = slot_s / tasks.runtime_s if tasks.runtime_s else math.inf
+                if tasks.repeats_after(machine):
+                    run["second runs", number] = 1
+                if repeats:
+                    second: dict[Row, float] = {
+                        ("slots", node, step): tasks.runtime_s / MINUTE,
+                        ("second runs", number): -1,
+                    }
+                    program.add(second, upper=most)
                 if tasks.arrivals:
                     program.add(run | {(inputs, node, step): 1}, upper=most)
                 if tasks.unbound:

@@ -67,6 +67,21 @@ class Roofline(unittest.TestCase):
     def test_three_slots_run_ten_tasks_each(self):
         self.assertEqual(bound(0, 10**8), 30)
 
+    def test_a_second_run_takes_a_slot(self):
+        def with_scripts(unsure: str, keys: str = "") -> int:
+            files = {
+                "fleet.toml": FLEET.replace("synthetic = true", 'command = ["job"]'),
+                "s.toml": f"unsure = [{unsure}]\n{SCENARIO}",
+                "plan.toml": PLAN + keys,
+                "contacts.csv": "start,end,a,b,rate\n0,3600,rover,lander,100000000\n",
+            }
+            return solve(files, [], [])
+
+        self.assertEqual(with_scripts(""), 30)
+        self.assertEqual(with_scripts('"lander"'), 20)
+        self.assertEqual(with_scripts('"rover", "lander"'), 15)
+        self.assertEqual(with_scripts("", "verify = true"), 15)
+
     def test_a_thin_link_feeds_the_lander_nine_frames(self):
         self.assertEqual(bound(0, 20_000), 19)
 

@@ -117,8 +117,10 @@ impl Survey {
         if shape.regime == Regime::Earth {
             text += &earth::nodes();
         }
+        let script = r#"command = ["/bin/echo", "{args}", "{inputs}"]"#;
+        let program = if shape.scripts { script } else { "synthetic = true" };
         for kind in ["stereo", "hazard", "classify"] {
-            text += &format!("\n[kind.{kind}]\nsynthetic = true\n");
+            text += &format!("\n[kind.{kind}]\n{program}\n");
         }
         text
     }

@@ -21,7 +21,7 @@ use crate::fleet::Survey;
 use crate::regime::Mishap;
 pub use crate::regime::Regime;
 use crate::shape::Stream;
-pub use crate::shape::{Foresight, Hints, Shape};
+pub use crate::shape::{Foresight, Hints, Shape, Unsure};
 use crate::terrain::Terrain;
 
 /// Times in this crate are seconds from the start of the run.
@@ -55,6 +55,7 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
         shape.duration() / SOL,
         shape.seed,
     );
+    scenario.extend(shape.unsure.map(|which| unsure_nodes(shape, &survey, which)));
     scenario += &work::raw_data(shape, &survey);
     for mut plan in work::plans(shape, &survey, &terrain) {
         if is_from_earth {
@@ -70,6 +71,15 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
     scenario.extend(shape.regime.nights(shape.sols).map(|night| switch_off(shape, night)));
     files.insert(0, ("scenario.toml".to_owned(), scenario));
     files
+}
+
+fn unsure_nodes(shape: &Shape, survey: &Survey, which: Unsure) -> String {
+    let rovers = if which == Unsure::Half { shape.rovers.div_ceil(2) } else { shape.rovers };
+    let mut names = vec![quoted(format!("rover-{{1..{rovers}}}"))];
+    if which == Unsure::All {
+        names.push(quoted(format!("lander-{{{}}}", fleet::range(&survey.landers()))));
+    }
+    format!("unsure = [{}]\n", names.join(", "))
 }
 
 /// A basin's losses come three sols apart, which leaves time to notice and repair each.

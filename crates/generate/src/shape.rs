@@ -76,6 +76,12 @@ pub struct Shape {
     /// Add a plan each sol that gathers hazard maps from all basins
     #[arg(long, help_heading = HARD)]
     pub spanning_plan: bool,
+    /// Make the kinds ordinary scripts in place of stand-ins, for `sim`
+    #[arg(long, help_heading = HARD)]
+    pub scripts: bool,
+    /// The nodes that cannot make sure runs, so that a script's run there needs a second
+    #[arg(long, value_enum, requires = "scripts", help_heading = HARD)]
+    pub unsure: Option<Unsure>,
     /// Move rover-1 to a team of the last basin, half-way through the first sol
     #[arg(long, help_heading = HARD)]
     pub moving_rover: bool,
@@ -103,6 +109,16 @@ pub enum Hints {
     Wrong,
     /// No hints
     None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Unsure {
+    /// The first half of the rovers
+    Half,
+    /// Every rover
+    Rovers,
+    /// Every rover and lander
+    All,
 }
 
 /// Each part draws from its own random stream, so that turning one knob leaves the rest alone.

@@ -1,7 +1,10 @@
 //! What a task needs of the node that runs it.
 
+mod unsure;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::unsure::UnsureNodes;
 use crate::fleet::{Fleet, NodeSpec};
 use crate::ids::NodeId;
 use crate::plan::{Block, BlockKey, BlockKeys};

@@ -37,7 +37,7 @@ pub struct Ceiling {
     #[serde(rename = "accepted_ceiling")]
     pub accepted: u64,
     pub least_wait_s: LeastWaits,
-    /// The runtime of all tasks, over what the fleet's slots could do in the whole run.
+    /// The runtime of all tasks with their second runs, over what the fleet's slots could do in the whole run.
     pub compute_load: f64,
     #[serde(skip)]
     submissions: Vec<Submitted>,
@@ -138,9 +138,11 @@ impl Ceiling {
         waits.sort_unstable();
         let [p50, p95, p99] = [0.50, 0.95, 0.99].map(|share| percentile_s(&waits, share));
         let blocks = scenario.all_tasks().blocks().iter();
-        let work: u128 =
-            blocks.map(|b| u128::from(capacity::slot_time(b)) * b.tasks.len() as u128).sum();
-        let work = work as f64 * scenario.bias.runtime;
+        let work = blocks.map(|block| {
+            let runs = scenario.unsure.runs(block, fleet) * block.tasks.len() as f64;
+            capacity::slot_time(block) as f64 * runs
+        });
+        let work = work.sum::<f64>() * scenario.bias.runtime;
         Self {
             on_time: submissions.iter().flat_map(|s| &s.on_time).filter(|&&yes| yes).count() as u64,
             accepted: waits.len() as u64,

@@ -46,6 +46,8 @@ struct Machine {
     power: f64,
     radio_bytes_s: Option<f64>,
     down: Vec<[f64; 2]>,
+    /// It cannot make sure runs.
+    unsure: bool,
 }
 
 /// Tasks that the bound does not tell apart.
@@ -58,6 +60,7 @@ struct Class {
     submitted_s: f64,
     due_s: f64,
     runtime_s: f64,
+    second_run: SecondRun,
     output_bytes: u64,
     /// How many of them the ceiling allows to be on time.
     possible: u32,
@@ -69,6 +72,15 @@ struct Class {
     unbound: u32,
     /// By the position of another class, the fewest of its runs that each of these tasks takes.
     needs: BTreeMap<usize, f64>,
+}
+
+/// When a task's first run must be followed by another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum SecondRun {
+    Never,
+    IfUnsure,
+    Always,
 }
 
 fn seconds(at: Millis) -> f64 {
@@ -83,6 +95,7 @@ impl Workload {
                 power: f64::from(spec.slots) * spec.speed,
                 radio_bytes_s: spec.radio_bps.map(|bps| bps as f64 / 8.0),
                 down: scenario.outages(node).map(|it| [it.start, it.end].map(seconds)).collect(),
+                unsure: scenario.unsure.contains(node),
             }
         };
         let usable = usable_contacts(scenario, scenario.duration);
@@ -146,8 +159,13 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
             });
             let (due, bytes) = (submission.at + block.deadline, origin.map_or(0.0, |it| it.1));
             let (runtime, output_bytes) = (slot_time(block), homeward_bytes(block));
+            let second_run = match block.repeats_if_unsure(&scenario.fleet) {
+                _ if block.verify => SecondRun::Always,
+                true => SecondRun::IfUnsure,
+                false => SecondRun::Never,
+            };
             // Tasks whose inputs are within a factor of two share a class, at the least of them.
-            let key = (k, due, runtime, output_bytes, (bytes as u64).checked_ilog2());
+            let key = (k, due, runtime, second_run, output_bytes, (bytes as u64).checked_ilog2());
             let counts = !ceiling.only_delivered || submission.plan.deliver(task).contains(&home);
             let position = *positions.entry((key, counts)).or_insert(classes.len());
             if position == classes.len() {
@@ -157,6 +175,7 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
                     submitted_s: seconds(submission.at),
                     due_s: seconds(due.min(scenario.duration)),
                     runtime_s: seconds(runtime) * scenario.bias.runtime,
+                    second_run,
                     output_bytes: scenario.bias.output_bytes(output_bytes),
                     possible: 0,
                     input_bytes: bytes,

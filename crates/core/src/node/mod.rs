@@ -91,6 +91,15 @@ impl Node {
         node
     }
 
+    /// Call at each start with whether this host can make sure runs of any program. It bears only on
+    /// prices and forecasts: each run says for itself whether it is sure.
+    pub fn note_sureness(&mut self, is_sure: bool) {
+        if std::mem::replace(&mut self.cx.is_unsure, !is_sure) == is_sure {
+            self.work_mut().review_all_duties();
+        }
+        self.transport_mut().tell_sureness();
+    }
+
     pub fn handle(&mut self, now: Millis, event: Event) {
         self.cx.now = self.cx.now.max(now);
         match event {

@@ -3,10 +3,12 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use corvid_api::{Checked, SubmitQuery, Submitted, limits};
+use corvid_api::{Checked, SubmitQuery, Submitted, limits, words};
 use corvid_core::io::{Refusal, Reply};
+use corvid_core::node::inspect::Inspector;
 use corvid_core::node::{Node, Shortage, Submission};
 use corvid_core::plan::Plan;
+use corvid_core::time::SECOND;
 use corvid_formats::values::show_size;
 use corvid_formats::{Source, explain_output, parse_compact_plan};
 use tokio::sync::OwnedSemaphorePermit;
@@ -19,6 +21,9 @@ use super::refusal::{Refused, Result, invalid};
 const SMALL_PLAN_BYTES: usize = 16 << 10;
 /// Preparing a task takes about as long as writing this much.
 const BYTES_A_TASK: u64 = 1 << 10;
+const NODES_NAMED: usize = 3;
+const HOW_TO_BE_SURE: &str =
+    "run such nodes as root or with CAP_BPF and CAP_PERFMON, as the shipped unit does";
 
 /// Submit a plan
 ///
@@ -55,10 +60,14 @@ pub async fn check(
     let (name, tasks) = (plan.def().name.clone(), plan.task_count());
     let absences = api.absences(&plan);
     let submission = api.prepare(plan).await?;
-    let weigh = move |node: &Node, _| {
+    let weigh = move |node: &Node, now| {
         let warnings = node.check_submission(&submission);
         let plan = submission.into_plan();
-        warnings.map(|warnings| (warnings.unwrap_or_default(), node.find_plan(&plan), plan))
+        warnings.map(|warnings| {
+            let mut warnings = warnings.unwrap_or_default();
+            warnings.extend(cost_of_second_runs(&node.inspect(now), &plan));
+            (warnings, node.find_plan(&plan), plan)
+        })
     };
     let (mut warnings, known, plan) = match api.handle.query(weigh).await? {
         Ok(weighed) => weighed,
@@ -152,7 +161,11 @@ impl Api {
         let (name, absences) = (plan.def().name.clone(), self.absences(&plan));
         let submission = self.prepare(plan).await?;
         let submit = move |node: &mut Node, now| {
-            let reply = node.submit_checked(now, submission)?;
+            let mut reply = node.submit_checked(now, submission)?;
+            if let Reply::Submitted { plan, warnings, .. } = &mut reply {
+                let node = node.inspect(now);
+                warnings.extend(node.plan(*plan).and_then(|it| cost_of_second_runs(&node, it)));
+            }
             author.sign_new_plan(node, &reply);
             Ok((reply, node.shortage_ahead()))
         };
@@ -174,4 +187,18 @@ impl Api {
         }));
         Ok(Json(Submitted { plan: plan.to_string(), name, tasks, known_before, warnings }))
     }
+}
+
+fn cost_of_second_runs(node: &Inspector, plan: &Plan) -> Option<String> {
+    let added = Some(node.second_runs(plan)).filter(|&it| it > 0)?;
+    let unsure = node.unsure_nodes();
+    let (named, others) = unsure.nodes().split_at(unsure.nodes().len().min(NODES_NAMED));
+    let others = (!others.is_empty()).then(|| format!("{} more", others.len()));
+    let nodes = named.iter().map(|&id| node.fleet().node(id).name.clone()).chain(others);
+    Some(format!(
+        "{} cannot make sure runs, so second runs add about {} of slot time to this plan; \
+         to end that, {HOW_TO_BE_SURE}",
+        words::list(nodes),
+        words::span(added as f64 / SECOND as f64)
+    ))
 }

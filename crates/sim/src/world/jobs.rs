@@ -152,6 +152,8 @@ impl World {
         }
         let (until, share) = self.hosts[id].wrong_results;
         let node = &self.setting.scenario.fleet.node(id).name;
+        let is_unsure = self.setting.scenario.unsure.contains(id)
+            && !self.kind(&job.kind).is_none_or(Kind::checks_itself);
         let cuts = self.setting.options.unsure.get(node).copied();
         let (mut outputs, mut hashes) = (Vec::new(), Vec::new());
         for (name, bytes) in products(job) {
@@ -170,7 +172,7 @@ impl World {
             }
             outputs.push(Yield { bytes: self.stage(id), blob: blob(hash, size), failed });
         }
-        (ending(job, outputs, cuts.is_some()), hashes)
+        (ending(job, outputs, is_unsure || cuts.is_some()), hashes)
     }
 
     pub(super) fn stop_job(&mut self, id: NodeId, job: JobId) {

@@ -56,13 +56,17 @@ fn a_plan_that_fits_is_expected_whole() {
 }
 
 #[test]
-fn a_kind_that_does_not_check_its_writes_takes_two_runs() {
-    for (checks_writes, expected) in [(true, 380.0..=400.0), (false, 180.0..=260.0)] {
+fn a_kind_that_does_not_check_its_writes_takes_two_runs_on_unsure_nodes() {
+    let all = "'rover-{1..3}', 'lander-1'";
+    for (checks_writes, unsure, expected) in
+        [(true, all, 380.0..=400.0), (false, "", 380.0..=400.0), (false, all, 180.0..=260.0)]
+    {
         let keys = format!(
             "storage = '64 GB'\nslots = 1\n[kind.script]\ncommand = ['job']\nchecks_writes = {checks_writes}"
         );
         let plan = block("t", 400, "").replace("'work'", "'script'");
         let mut world = Script::new()
+            .with(&format!("unsure = [{unsure}]"))
             .rovers(3, "64 GB")
             .nodes("lander", 1, &keys)
             .submit("rover-1", &plan)

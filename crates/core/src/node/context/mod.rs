@@ -36,6 +36,8 @@ pub struct Context {
     pub fleet: Arc<Fleet>,
     /// When it took up the fleet's kinds, on the local clock.
     pub kinds_since: Millis,
+    /// Its driver cannot tell whether a run was disturbed.
+    pub is_unsure: bool,
     pub forecast: Arc<Forecast>,
     /// Its contacts of the sols around the present. Routine searches keep to these.
     pub near_forecast: Arc<Forecast>,
@@ -76,6 +78,7 @@ impl Context {
             policy: RefCell::new(policy),
             now: 0,
             kinds_since: 0,
+            is_unsure: false,
             wall: WallClock::new(boot.wall),
             step: Step::default(),
             signals: VecDeque::new(),

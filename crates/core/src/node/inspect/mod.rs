@@ -21,6 +21,7 @@ mod outlook;
 mod plan_state;
 mod preview;
 mod programs;
+mod second_runs;
 mod stage;
 mod standing;
 mod stuck;

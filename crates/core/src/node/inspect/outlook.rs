@@ -20,6 +20,7 @@ use crate::ledger::estimates::Class;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
 use crate::ledger::timing::Timing;
+use crate::needs::UnsureNodes;
 use crate::node::plans::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
 use crate::plan::{Block, Plan};
@@ -222,6 +223,7 @@ impl<'a> Inspector<'a> {
     }
 
     fn fates(&self, view: &View<'_>, subject: &Subject<'_>, survey: &mut Survey) -> Fates {
+        let unsure = self.unsure_nodes();
         let Subject { known, runs, loans, stuck, .. } = subject;
         let base = subject.id.and_then(|plan| self.base(plan));
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
@@ -271,8 +273,8 @@ impl<'a> Inspector<'a> {
                     |fate| fate,
                     |(node, step, arrival)| {
                         let sizes = &mut survey.sizes;
-                        let model =
-                            *model.get_or_insert_with(|| self.model(view, known, block, sizes));
+                        let model = *model
+                            .get_or_insert_with(|| self.model(view, known, block, &unsure, sizes));
                         let begins = known.header.submitted.max(arrival);
                         let hosts = hosts.entry((begins, due));
                         let priority = lent.map_or(priority, |lent| lent.priority.max(priority));
@@ -339,13 +341,13 @@ impl<'a> Inspector<'a> {
         view: &View<'_>,
         known: &Known,
         block: &Block,
+        unsure: &UnsureNodes,
         sizes: &mut LeadSizes,
     ) -> Pending {
         let (expected, demand) = (self.node.cx.ledger.expected(block), block.demand(view.fleet));
-        let runtime = expected.runtime.max(1);
-        let kind = view.fleet.kinds.get(block.kind_in(view.fleet));
-        let is_unsure = kind.is_some_and(|kind| !kind.checks_itself());
-        let width = demand.cores().saturating_mul(if block.verify || is_unsure { 2 } else { 1 });
+        let repeated = unsure.share_repeated(block, view.fleet);
+        let runtime = ((expected.runtime as f64 * (1.0 + repeated)) as Millis).max(1);
+        let width = demand.cores().saturating_mul(if block.verify { 2 } else { 1 });
         Pending {
             lane: LaneId {
                 width: width.try_into().unwrap_or(u16::MAX),

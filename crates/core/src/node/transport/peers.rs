@@ -115,6 +115,14 @@ impl TransportMut<'_> {
         }
     }
 
+    pub fn tell_sureness(&mut self) {
+        let published = self.cx.ledger.profile(self.cx.me);
+        let is_told = published.is_some_and(|it| it.value.figures.get(Figure::Unsure).is_some());
+        if is_told != self.cx.is_unsure {
+            self.publish_profile(true);
+        }
+    }
+
     pub fn hear_kinds(&mut self, from: NodeId, kinds: Vec<u64>) {
         self.transport.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
     }
@@ -328,6 +336,7 @@ impl TransportMut<'_> {
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
                 .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))
                 .with(Figure::UndoubtedMinutes, self.cx.undoubted_minutes())
+                .with(Figure::Unsure, self.cx.is_unsure.then_some(1))
                 .with_all(Figure::Program, self.program_digests()),
         };
         let revision = next_revision(published.map(|profile| profile.revision));
