@@ -31,6 +31,13 @@ impl Node {
         self.make_editions_in_time();
         self.start_jobs();
         self.storage_mut().close_packs_in_time();
+        for peer in self.work_mut().earmark_second_runs() {
+            if let Some(work) = self.work_mut().hand_over_earmarked(peer) {
+                self.cx.push_soon();
+                self.settle();
+                self.cx.send(peer, crate::wire::Message::Handed(work));
+            }
+        }
         self.deliver();
         self.review_names();
         self.names_mut().publish_wants();

@@ -133,6 +133,8 @@ pub struct Orphan {
     pub spent: Vec<NodeId>,
     /// They have been run, and need a retry or a second run.
     pub is_rerun: bool,
+    /// This node has made their results, which nobody can read until it or another makes them again.
+    pub is_unconfirmed_here: bool,
     /// From the plan's submission to its deadline.
     pub span: Millis,
     /// How long ago the last lease ended.

@@ -35,6 +35,7 @@ mod repairing;
 mod runway;
 mod salvage;
 mod scheduling;
+mod second_runs;
 mod skipping;
 mod sleep;
 mod stalls;

@@ -209,6 +209,7 @@ impl WorkMut<'_> {
                 spent: spent.collect(),
                 is_rerun: cell.flagged()
                     || !cell.runs.is_empty() && cell.needs_run(block.verify, self.cx.attempts()),
+                is_unconfirmed_here: cell.may_repeat_on(self.cx.me, block.verify),
                 span,
                 reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
@@ -336,7 +337,10 @@ impl WorkMut<'_> {
             cell.results().any(|run| is_unsaved(run) && !here.contains(&run.id))
                 || traces.all(|run| run.start.node != self.cx.me)
         };
-        let may_claim = !self.has_had_turn(self.cx.me, block, cell) || self.could_rescue(cell);
+        // A holder repeats its unsure run without a claim, which would give up on the first result.
+        let repeats = mine && cell.may_repeat_on(self.cx.me, block.verify);
+        let may_claim =
+            !repeats && (!self.has_had_turn(self.cx.me, block, cell) || self.could_rescue(cell));
         let parts = known.by_inputs(tasks, block);
         let having = |inputs: Inputs| {
             let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());

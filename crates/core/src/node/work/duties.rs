@@ -45,7 +45,7 @@ impl WorkMut<'_> {
         let Some(known) = self.plans.get(&plan) else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
-        let mut unrated = Vec::new();
+        let (mut unrated, mut to_confirm) = (Vec::new(), Vec::new());
         let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
         let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
         if self.plans.standing().is_pending(plan) {
@@ -78,7 +78,8 @@ impl WorkMut<'_> {
                 }
                 let demand = block.demand(&self.cx.fleet);
                 let width = demand.share_of(self.cx.me).width(self.cx.spec());
-                let work = self.cx.ledger.expected(block).runtime.max(1) * u64::from(width);
+                let runtime = self.cx.ledger.expected(block).runtime.max(1);
+                let work = runtime * u64::from(width) * self.runs_to_go(block, cell);
                 let fits = self.work.can_run(self.cx, block)
                     && !self.has_had_turn(self.cx.me, block, cell);
                 // The input of a task that cannot run where it lies is fetched. So is that of a claimed
@@ -128,6 +129,12 @@ impl WorkMut<'_> {
                             _ => State::Waiting,
                         }),
                     };
+                    if state == Some(State::Misfit)
+                        && cell.lacks_confirmation(block.verify)
+                        && self.work.agenda.get(task).is_none_or(|it| it.state != State::Misfit)
+                    {
+                        to_confirm.push(task);
+                    }
                     updates.push((
                         task,
                         state.map(|state| Duty {
@@ -145,6 +152,7 @@ impl WorkMut<'_> {
         }
         self.work.agenda.arrears = arrears;
         self.work.ratings.wanted.extend(unrated);
+        self.work.offers.fresh.extend(to_confirm);
         let has_chains = known.has_chains;
         // A task that has come to wait for its lead input has its shared inputs fetched meanwhile.
         let lacks_input = |&(task, duty): &(TaskId, Option<Duty>)| match duty.map(|it| it.state) {

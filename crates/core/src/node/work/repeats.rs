@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ids::TaskId;
+use crate::ids::{NodeId, TaskId};
+use crate::ledger::task::TaskCell;
 use crate::node::access::WorkMut;
+use crate::plan::Block;
 use crate::time::{Millis, SECOND};
 
 /// A neighbour's turn lasts for a run, but at least this long and some rounds of statuses.
@@ -18,6 +20,8 @@ const TURN_BEATS: u64 = 12;
 pub struct Offers {
     ends: BTreeMap<TaskId, Millis>,
     by_end: BTreeSet<(Millis, TaskId)>,
+    /// The tasks that have come to need another node's run in this step, for whatever reason.
+    pub(super) fresh: Vec<TaskId>,
 }
 
 impl Offers {
@@ -27,6 +31,19 @@ impl Offers {
 }
 
 impl WorkMut<'_> {
+    /// How many runs are priced. A task that has had one is thus worth twice as much for its time.
+    pub(super) fn runs_to_go(&self, block: &Block, cell: &TaskCell) -> u64 {
+        let will_repeat = self.cx.is_unsure && block.repeats_if_unsure(&self.cx.fleet);
+        if will_repeat && cell.results().next().is_none() { 2 } else { 1 }
+    }
+
+    /// Earmarks fresh second runs for peers with a free slot, whose next status may be minutes away.
+    /// Gives those peers.
+    pub fn earmark_second_runs(&mut self) -> BTreeSet<NodeId> {
+        let fresh = std::mem::take(&mut self.work.offers.fresh);
+        fresh.into_iter().filter_map(|task| self.earmark_for_idle_peer(task)).collect()
+    }
+
     /// Call when this node has given the task an unsure result.
     pub(super) fn offer_repeat(&mut self, task: TaskId, ran: Millis) {
         if self.has_taker(task) {

@@ -62,6 +62,11 @@ impl Earmarks {
         self.packs.get(&pack).copied()
     }
 
+    /// At least so many tasks are for the peer, and not yet in its load.
+    fn on_their_way(&self) -> usize {
+        self.handed.len() + self.groups.iter().map(|(_, tasks)| tasks.len()).sum::<usize>()
+    }
+
     fn add(&mut self, mut chain: Chain, urgency: Urgency) {
         if let Some(((_, first), rest @ [_, ..])) = chain.split_first_mut() {
             self.steps.extend(rest.iter().map(|&(task, _)| task));
@@ -153,6 +158,27 @@ impl WorkMut<'_> {
         }
         self.work.earmarks.insert(to, earmarks);
         self.cx.signal(Signal::Earmarked(to));
+    }
+
+    /// Earmarks a misfit for the first peer that may have it and could begin it at once.
+    pub(super) fn earmark_for_idle_peer(&mut self, task: TaskId) -> Option<NodeId> {
+        self.work.agenda.get(task).filter(|duty| duty.state == State::Misfit)?;
+        let has_free_slot = |(node, earmarks): &(&NodeId, &Earmarks)| {
+            let load = self.transport.peers().get(node).and_then(|peer| peer.load.as_ref());
+            load.is_some_and(|load| {
+                load.running as usize + earmarks.on_their_way() < load.slots as usize
+                    && load.lanes.iter().all(|lane| lane.ready == 0)
+            })
+        };
+        let idle = self.work.earmarks.iter().filter(has_free_slot);
+        let to = idle
+            .map(|(&node, _)| node)
+            .find(|&to| self.may_hand(task, State::Misfit, to, &mut 0))?;
+        let mut earmarks = self.work.earmarks.remove(&to)?;
+        self.earmark(&mut earmarks, to, [task].into_iter(), Millis::MAX);
+        self.work.earmarks.insert(to, earmarks);
+        self.cx.signal(Signal::Earmarked(to));
+        Some(to)
     }
 
     /// Earmarks last for one session.
