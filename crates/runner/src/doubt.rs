@@ -1,10 +1,8 @@
 //! Why a run could have been disturbed unseen.
-//!
-//! No watcher sees every signal, so only a program that fails when it is disturbed can do without one.
 
 use serde::{Deserialize, Serialize};
 
-/// The first four hold for every run on a node, and their text says how to end that.
+/// Where one holds for every run on a node, its text says how to end that. Checkpoints store these, so add new ones last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Doubt {
     #[error("tasks can write anywhere; remove `sandbox = false` from the node's settings")]
@@ -17,9 +15,36 @@ pub enum Doubt {
     UncountedKills,
     #[error("its files did not fit in its memory, so it wrote to the disk")]
     OnDisk,
-    #[error("a signal from outside can have reached one of its processes unseen")]
+    #[error(
+        "the node cannot see who signals a task; run it as root, or with \
+         `AmbientCapabilities=CAP_BPF CAP_PERFMON` as the shipped unit does"
+    )]
     Signals,
-    /// The only one that holds for a kind that checks its writes.
-    #[error("a step that could not be traced can have been paused unseen")]
-    Untraced,
+    #[error("one of its steps can have been paused unseen")]
+    Pauses,
+    #[error(
+        "this kernel cannot tell who signals a task; use one with CONFIG_BPF_EVENTS and \
+         CONFIG_DEBUG_INFO_BTF, and without lockdown=confidentiality"
+    )]
+    NoTracepoints,
+    #[error("the kernel could not report an event that may have been the task's")]
+    LostEvent,
+    #[error("one of its processes was moved to another cgroup")]
+    Moved,
+    #[error("one of its processes had a limit lowered, as by ulimit or prlimit")]
+    LoweredLimit,
+    #[error(
+        "the kernel may refuse a task a new process; raise `ulimit -u`, kernel.threads-max or \
+         kernel.pid_max"
+    )]
+    FewProcesses,
+    #[error("a signal interrupted a call that the node held up")]
+    Interrupted,
+}
+
+impl Doubt {
+    /// The first that holds.
+    pub(crate) fn first_of(all: impl IntoIterator<Item = (bool, Self)>) -> Option<Self> {
+        all.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
+    }
 }

@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, process};
 
+use rustix::process::{Resource, getrlimit};
+
 /// For so long a count serves the runs that start. An old one can only cost a sound run.
 const FRESH: Duration = Duration::from_millis(10);
+const SPARE_THREADS: u64 = 1_000;
 
 /// The most that the node and its tasks can have: all that there is, or what their cgroups allow.
 pub fn memory_bytes(root: &Path) -> Option<u64> {
@@ -78,6 +81,26 @@ impl RefusedForks {
     pub fn count(&self) -> u64 {
         self.0.iter().filter_map(|file| figure(file, "max ")).sum()
     }
+}
+
+/// With fewer threads on the machine, only a cgroup can refuse a task a new one. Nothing counts the
+/// other refusals. Call it outside a PID namespace, which has a limit of its own.
+pub fn most_threads(root: &Path) -> u64 {
+    let limits =
+        ["threads-max", "pid_max"].map(|it| figure(&root.join("proc/sys/kernel").join(it), ""));
+    limits
+        .into_iter()
+        .chain([getrlimit(Resource::Nproc).current])
+        .flatten()
+        .min()
+        .unwrap_or(u64::MAX)
+}
+
+/// Whether the threads of all users, in every namespace, could reach that number between two checks.
+pub fn is_near(most_threads: u64, root: &Path) -> bool {
+    let count = |line: &str| line.split_once('/')?.1.split(' ').next()?.parse::<u64>().ok();
+    let threads = first_page(&root.join("proc/loadavg")).and_then(|it| count(&it));
+    threads.unwrap_or(0) + SPARE_THREADS > most_threads
 }
 
 fn kills_on_machine(root: &Path) -> Option<u64> {

@@ -93,7 +93,7 @@ pub fn was_alone(leader: Pid) -> bool {
 /// All that descend from the warden, parents first.
 pub fn descendants() -> io::Result<Vec<Process>> {
     // Not every kernel lists children, and the others make us read about every process there is.
-    let listed = are_children_listed();
+    let listed = Path::new("/proc/thread-self/children").exists();
     let mut by_parent = if listed { HashMap::new() } else { all_by_parent()? };
     let mut children_of = |parent| {
         let children = if listed { listed_children(parent) } else { by_parent.remove(&parent) };
@@ -116,15 +116,6 @@ fn listed_children(parent: Pid) -> Option<Vec<Pid>> {
     Some(lists.split_ascii_whitespace().filter_map(parse_pid).collect())
 }
 
-/// On a kernel that does not list them, any process may.
-pub fn may_have_children(parent: Pid) -> bool {
-    !are_children_listed() || listed_children(parent).is_some_and(|all| !all.is_empty())
-}
-
-fn are_children_listed() -> bool {
-    Path::new("/proc/thread-self/children").exists()
-}
-
 fn all_by_parent() -> io::Result<HashMap<Pid, Vec<Pid>>> {
     let mut by_parent: HashMap<Pid, Vec<Pid>> = HashMap::new();
     for entry in fs::read_dir("/proc")? {
@@ -139,20 +130,12 @@ fn all_by_parent() -> io::Result<HashMap<Pid, Vec<Pid>>> {
 /// Some fields of proc_pid_stat(5). A tick is a hundredth of a second.
 pub struct Stat {
     pub parent: Option<Pid>,
-    pub is_asleep: bool,
     /// By a signal, and not for a tracer.
     pub is_stopped: bool,
-    /// Whether it still runs its parent's program.
-    pub is_fork: bool,
-    pub ticks: u64,
+    /// Whether it has waited for a child.
+    pub has_reaped: bool,
     /// With those of the children that it has reaped.
     pub kernel_ticks: u64,
-    pub address_bytes: u64,
-    pub stack_at: u64,
-    /// Sets of signals.
-    pub ignored: u64,
-    pub caught: u64,
-    pub threads: u64,
 }
 
 impl Stat {
@@ -162,19 +145,11 @@ impl Stat {
         let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
         let fields = Vec::from_iter(after_name.split_ascii_whitespace());
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-        let flags = field(9)? as i32;
         Some(Self {
             parent: Pid::from_raw(field(4)? as i32),
-            is_asleep: fields[0] == "S",
             is_stopped: fields[0] == "T",
-            is_fork: flags & libc::PF_FORKNOEXEC != 0,
-            ticks: field(14)? + field(15)?,
+            has_reaped: field(11)? > 0,
             kernel_ticks: field(15)? + field(17)?,
-            address_bytes: field(23)?,
-            stack_at: field(28)?,
-            ignored: field(33)?,
-            caught: field(34)?,
-            threads: field(20)?,
         })
     }
 }

@@ -44,6 +44,11 @@ pub fn lift() -> io::Result<()> {
     Ok(())
 }
 
+/// The soft limits below which no process of a task has one, unless somebody lowers it.
+pub fn assured() -> [(Resource, u64); LEAST.len()] {
+    LEAST.map(|(it, least, _)| (it, least.min(getrlimit(it).current.unwrap_or(UNLIMITED))))
+}
+
 /// Why this machine must not run a program that does not check its writes. No second run would help.
 pub fn bar_to_unchecked_programs() -> Option<&'static str> {
     let is_short = |resource, least| getrlimit(resource).maximum.is_some_and(|it| it < least);

@@ -3,22 +3,21 @@
 mod anchor;
 mod attributes;
 mod bundles;
-mod caller;
 mod calls;
 mod family;
 mod folder;
 mod inherited;
 mod inputs;
 mod keeper;
+mod listener;
 mod log;
 mod lookups;
 mod memory;
 mod namespaces;
-mod naming;
 mod open;
 mod openings;
 mod output;
-#[expect(dead_code)]
+mod outsiders;
 mod places;
 mod program;
 mod progress;
@@ -26,13 +25,11 @@ mod read_only;
 mod room;
 mod sandbox;
 mod semaphores;
+mod sentry;
 mod shared;
 mod size;
 mod stdout;
-mod steps;
 mod sys;
-mod tracer;
-mod waking;
 mod watch;
 
 use std::cell::LazyCell;
@@ -51,6 +48,7 @@ use self::inputs::Inputs;
 use self::keeper::Keeper;
 use self::log::Log;
 use self::openings::Held;
+use self::outsiders::Outsiders;
 use self::places::{Places, Survey};
 pub use self::program::find as find_program;
 use self::progress::Progress;
@@ -58,10 +56,10 @@ use self::read_only::ReadOnly;
 use self::room::Counter;
 use self::sandbox::Sandbox;
 pub use self::sandbox::{available as landlock_available, installed_files};
+use self::sentry::Sentry;
 use self::shared::SharedFolders;
 use self::size::Size;
 use self::stdout::{Stdout, Terms};
-use self::steps::Steps;
 use self::sys::Launch;
 pub use self::sys::urgent_events;
 use self::watch::Watch;
@@ -73,8 +71,9 @@ const REOPENED: &str = "the program opens its standard output again, as by /dev/
     be given it here; have it write to {output} instead";
 const SPOILT: &str = "the program's files outgrew its memory, and it cannot start again on the disk, \
     since it has changed its inputs; have it change copies, or give the kind more `memory`";
-const UNHELD: &str = "the node may not have a seccomp listener, without which a write of this run could \
-    fail unseen; allow that, or give the kind `checks_writes = true`";
+const UNWATCHED: &str = "this user has no inotify instance or watch left";
+/// After so many tries in a row, another node may fare better.
+const MOST_DISTURBED: u32 = 5;
 
 /// Why a run gave no output.
 enum Fault {
@@ -88,8 +87,8 @@ enum Fault {
     Outgrown,
     /// The program opened its standard output again, which may have truncated it.
     Reopened,
-    /// Tracing may have ended a call of a step early.
-    Traced,
+    /// The try does not count, for this reason, and neither the task nor the machine is to blame.
+    Disturbed(String),
     /// The node closed the socket.
     Dismissed,
 }
@@ -116,7 +115,6 @@ enum Try {
 /// What the earlier tries of a run ask of the next.
 struct Lessons {
     terms: Terms,
-    traces_all: bool,
     survey: Survey,
 }
 
@@ -136,27 +134,32 @@ struct Warden {
     forks: Option<RefusedForks>,
     events: Option<OwnedFd>,
     keeper: Option<Keeper>,
+    /// Or why there is none.
+    sentry: Result<Sentry, Doubt>,
+    most_threads: u64,
     /// Of the last run, as [`Watch`] tells it.
     may_be_shut_down: bool,
     /// Why a write of any run here can fail.
     doubt: Option<Doubt>,
 }
 
-/// Why a write of any run could fail, under the sandbox. Call it in a process of its own.
+/// Why any run could be disturbed unseen, under the sandbox. Call it in a process of its own.
 pub fn probe(folder: &Path, machine: &Path) -> io::Result<Option<Doubt>> {
     sys::become_warden()?;
-    Ok(find_doubt(namespaces::enter_for_mounts(folder), machine))
+    let of_sentry = Sentry::post().err();
+    let is_crowded = machine::is_near(machine::most_threads(machine), machine);
+    let of_writes = find_doubt(namespaces::enter_for_mounts(folder), machine);
+    Ok(of_writes.or(of_sentry).or(is_crowded.then_some(Doubt::FewProcesses)))
 }
 
 fn find_doubt(has_mounts: bool, machine: &Path) -> Option<Doubt> {
     let mut kills = Kills::default();
     kills.note(machine);
-    let doubts = [
+    Doubt::first_of([
         (!has_mounts, Doubt::NoNamespace),
         (machine::refuses_memory(machine), Doubt::StrictMemory),
         (!kills.are_counted(), Doubt::UncountedKills),
-    ];
-    doubts.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
+    ])
 }
 
 /// Takes orders on standard input until the node closes it.
@@ -178,6 +181,8 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         forks: None,
         events: None,
         keeper: None,
+        sentry: Err(Doubt::Signals),
+        most_threads: u64::MAX,
         may_be_shut_down: false,
         doubt: None,
     };
@@ -229,7 +234,8 @@ impl Warden {
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
             Err(Fault::Reopened) => Verdict::Failed(format!("{REOPENED}\n{log}")),
             Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
-            Err(Fault::Outgrown | Fault::Traced) => unreachable!("another try follows"),
+            Err(Fault::Disturbed(cause)) => Verdict::Aborted(cause),
+            Err(Fault::Outgrown) => unreachable!("another try follows"),
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
         };
         // Answering first lets the node store this output while the folder is cleared.
@@ -250,6 +256,8 @@ impl Warden {
         // The synthetic program is one process, which dies with its parent and checks its writes.
         let is_command = matches!(order.program, Program::Command { .. });
         if is_command && self.keeper.is_none() {
+            (self.sentry, self.most_threads) =
+                (Sentry::post(), machine::most_threads(&order.machine));
             if order.access.is_some() && namespaces::enter_for_mounts(self.folder.root()) {
                 self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
             }
@@ -309,7 +317,7 @@ impl Warden {
             (!self.folder.is_in_memory()).then_some(Doubt::OnDisk),
             of_try,
         ];
-        doubts.into_iter().flatten().next().or(Some(Doubt::Signals))
+        doubts.into_iter().flatten().next()
     }
 
     /// It would let the next try or run begin past the cause of the failure.
@@ -330,7 +338,7 @@ impl Warden {
         ended
     }
 
-    /// Starts the program again if its files outgrow memory or watching may have disturbed it,
+    /// Starts the program again if its files outgrow memory or something has disturbed it,
     /// and for as long as a try leaves its standard output in doubt.
     /// Each of those has stricter terms than the last. Openings are held up
     /// only once the program is known to need that, or if that cannot be told.
@@ -345,7 +353,8 @@ impl Warden {
             self.events = self.events.take().or_else(stdout::events);
         }
         let (terms, survey) = Default::default();
-        let mut next = Lessons { terms, traces_all: true, survey };
+        let mut next = Lessons { terms, survey };
+        let mut disturbed = 0;
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             let tried = self.supervise(order, program, &mut next, log);
@@ -356,18 +365,16 @@ impl Warden {
                     if !self.may_be_shut_down
                         && next.survey.end_if_intrusive()
                         && self.inputs.restore()? => {}
-                // A checkpoint would let the next try begin past the cause of the failure.
-                Err(Fault::Task(_))
-                    if !self.may_be_shut_down
-                        && order.checkpoint.is_none()
-                        && next.survey.excuses_failure()
-                        && self.inputs.restore()? => {}
                 Ok(Try::Last(doubt)) => return Ok(doubt),
                 Ok(Try::Another(terms)) => next.terms = terms,
                 Err(Fault::Reopened) if *self.can_hold_calls => {
                     next.terms = next.terms.stricter().ok_or(Fault::Reopened)?;
                 }
-                Err(Fault::Traced) => next.traces_all = false,
+                Err(Fault::Disturbed(_))
+                    if disturbed < MOST_DISTURBED && self.inputs.restore()? =>
+                {
+                    disturbed += 1;
+                }
                 Err(Fault::Outgrown) => stays_in_memory = false,
                 Err(fault) => return Err(fault),
             }
@@ -438,10 +445,10 @@ impl Warden {
         }
         let places = Places::of(order, root, counter, &self.shared, &mut lessons.survey)?;
         let reopenings = stdout.as_ref().is_some_and(Stdout::is_shared);
-        let held = Some(Held { reopenings, ..places.held() }).filter(|it| *it != Held::default());
-        if held.is_some() && !*self.can_hold_calls {
-            let unwatched = "this user has no inotify instance or watch left";
-            return Err(io::Error::other(if reopenings { unwatched } else { UNHELD }).into());
+        let held = Some(Held { reopenings, ..places.held() });
+        let held = held.filter(|it| *it != Held::default() && *self.can_hold_calls);
+        if reopenings && held.is_none() {
+            return Err(io::Error::other(UNWATCHED).into());
         }
         let filter = held.map(openings::filter).transpose().map_err(io::Error::other)?;
         let forks = (!order.checks_writes).then(|| {
@@ -450,7 +457,8 @@ impl Warden {
         });
         // An earlier pause does this run no harm.
         self.keeper.as_ref().map(Keeper::has_told_of_pause);
-        let mut steps = Steps::begin(lessons.traces_all);
+        let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);
+        let outsiders = matches!(order.program, Program::Command { .. }).then(begin).transpose()?;
         let started = match &order.program {
             Program::Command { words, .. } => {
                 sys::spawn(&launch, &anchor::path_of(program, order), words, filter.as_deref())
@@ -482,14 +490,13 @@ impl Warden {
             read_only: &self.read_only,
             granted: granted.filter(|_| order.limits.patrol),
             log,
-            steps: &mut steps,
+            outsiders,
+            most_threads: self.most_threads,
+            doubt: None,
             may_be_shut_down: &mut self.may_be_shut_down,
             keeper: self.keeper.as_ref().filter(|_| !order.suspendable),
             progress: progress.as_mut(),
         };
-        let next = watch.until_over()?;
-        let doubt = steps.was_one_spared().then_some(Doubt::Untraced);
-        let doubt = doubt.or(progress.and_then(|it| it.doubt));
-        Ok(next.map_or(Try::Last(doubt), Try::Another))
+        watch.until_over()
     }
 }

@@ -4,11 +4,12 @@
 //! goes on where it was, as on a pipe or a terminal. [`Places`] is told of the other calls. A signal
 //! can interrupt a call that is held up, so only the runs that need it are put under the filter.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::error::Error;
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use seccompiler::{
     SeccompRule,
 };
 
+use super::listener::Listener;
 use super::lookups::MAX_LINKS;
 use super::places::Places;
 use super::semaphores::{self, Request};
@@ -57,12 +59,6 @@ const ENTRY_CALLS: &[Call] = &[
     (libc::SYS_link, None, 1, None),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_rename, None, 1, None),
-];
-/// `mkdir -p` enters each folder on its way, so these say nothing of where a program takes its output to be.
-const FOLDER_CALLS: &[i64] = &[
-    libc::SYS_mkdirat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_mkdir,
 ];
 /// The calls by which the C library names a semaphore and removes it, each with the path that exists.
 #[cfg(target_arch = "x86_64")]
@@ -112,14 +108,15 @@ pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
     let openings = CALLS.iter().filter(has_mode);
     let entries = ENTRY_CALLS.iter().filter(|_| held.entries);
     let namings = NAMING_CALLS.iter().filter(|_| held.semaphores);
-    let reservation = held.reservations.then_some(&(libc::SYS_fallocate, None, 0, None));
-    let rules =
-        openings.chain(entries).chain(namings).chain(reservation).map(|&(call, .., flags)| {
-            let rules =
-                flags.into_iter().flat_map(|at| modes.iter().map(move |it| has_flags(at, it)));
-            rules.collect::<Result<_, _>>().map(|rules| (call, rules))
-        });
-    let (rules, arch) = (rules.collect::<Result<_, _>>()?, env::consts::ARCH.try_into()?);
+    let rules = openings.chain(entries).chain(namings).map(|&(call, .., flags)| {
+        let rules = flags.into_iter().flat_map(|at| modes.iter().map(move |it| has_flags(at, it)));
+        rules.collect::<Result<_, _>>().map(|rules| (call, rules))
+    });
+    let mut rules: BTreeMap<_, _> = rules.collect::<Result<_, _>>()?;
+    // The teller's call is one for no file.
+    let only_tellers = (!held.reservations).then(|| has_flags(0, &(i32::MIN, i32::MIN)));
+    rules.insert(libc::SYS_fallocate, Vec::from_iter(only_tellers.transpose()?));
+    let arch = env::consts::ARCH.try_into()?;
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Log, arch)?;
     let mut program = BpfProgram::try_from(filter)?;
     for step in &mut program {
@@ -136,12 +133,12 @@ pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
 
 /// Answers a waiting call. Call it only when the listener is ready to be read.
 pub fn answer(
-    listener: &OwnedFd,
+    listener: &mut Listener,
     stdout: Option<&mut Stdout>,
     places: &mut Places,
 ) -> Result<(), Fault> {
-    let listener = listener.as_fd();
-    let Some(call) = sys::next_call(listener)? else { return Ok(()) };
+    let Some(call) = listener.next_call()? else { return Ok(()) };
+    let listener = Listener::as_fd(listener);
     let argument = |index: u8| call.data.args[usize::from(index)];
     let process = PathBuf::from(format!("/proc/{}", call.pid));
     let number = i64::from(call.data.nr);
@@ -172,11 +169,9 @@ pub fn answer(
     } else {
         linked.as_deref().and_then(semaphores::name_of).map(|from| Request::Link { from })
     };
-    let is_like_semaphore = request.is_some() || number == link.0;
     if let Some(request) = request.filter(|_| places.held().semaphores)
         && let Some(name) = path.as_deref().and_then(semaphores::name_of)
     {
-        places.note_caller(&process)?;
         return Ok(match places.semaphores().serve(request, name)? {
             Ok(Some(file)) => sys::end_call_with(listener, call.id, file, flags & O_CLOEXEC),
             ended => sys::end_call(listener, call.id, ended.err()),
@@ -190,13 +185,7 @@ pub fn answer(
     let Some(stdout) = stdout.filter(|_| file() == ours) else {
         // For a file without a name, the path is that of its folder.
         let is_unnamed = flags & libc::O_TMPFILE == libc::O_TMPFILE;
-        if places.held().openings || is_like_semaphore {
-            places.note_caller(&process)?;
-        }
         if let Some(path) = path.filter(|_| held != unlink) {
-            if let Some(misaims) = places.misaims().filter(|_| !FOLDER_CALLS.contains(&number)) {
-                misaims.note(&process, &path);
-            }
             places.note_write(&if is_unnamed { path.join("unnamed") } else { path })?;
         }
         return Ok(sys::continue_call(listener, call.id)?);

@@ -1,58 +1,44 @@
 //! The places outside its own memory to which a run writes, or tries to.
 //!
 //! A write that one of them refuses would be refused in a second run too, so it must be seen. That takes
-//! holding up calls, which a signal can then interrupt. If one could have, the try serves only as a [`Survey`].
+//! holding up calls, which a signal can then interrupt. If one has, the try serves only as a [`Survey`].
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::caller::Caller;
+use super::Fault;
 use super::family::Process;
-use super::naming::Misaims;
+use super::log::Log;
 use super::openings::Held;
 use super::room::{Counter, Room};
 use super::semaphores::{self, Semaphores};
 use super::shared::{SharedFolders, needed_by};
-use crate::protocol::Order;
+use crate::names::ANCHOR;
+use crate::protocol::{CHECKPOINT, Order};
 
 /// Every Java program tries to make this folder for its statistics, and does the same without it.
 const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
+/// How programs complain of a write that a node refuses and another might not.
+const COMPLAINTS: [&str; 2] = ["Permission denied", "No space left on device"];
 /// Room for the semaphores that a run is making at any moment.
 const SEMAPHORE_BYTES: u64 = 1 << 20;
-/// How many tries may fail before the warden has seen a call of theirs.
-const MOST_UNSEEN_FAILURES: u32 = 3;
 
 /// What the tries of a run have shown of its writes.
 #[derive(Default)]
 pub struct Survey {
     /// By the device of each further file system: a folder on it, and the most that the run may keep there.
     disks: BTreeMap<u64, (PathBuf, Counter, u64)>,
-    may_have_interrupted: bool,
+    was_interrupted: bool,
     is_over: bool,
     has_semaphores: bool,
-    has_failed_unseen: bool,
-    unseen_failures: u32,
-    /// `None` until a try has called for them.
-    pub misaims: Option<Misaims>,
 }
 
 impl Survey {
-    pub fn look_for_misaims(&mut self) {
-        (self.may_have_interrupted, self.is_over) = (false, false);
-        self.misaims = Some(Misaims::default());
-    }
-
-    /// Whether the last try may have failed only for being watched. The next is watched alike.
-    pub fn excuses_failure(&mut self) -> bool {
-        self.unseen_failures += 1;
-        std::mem::take(&mut self.has_failed_unseen) && self.unseen_failures <= MOST_UNSEEN_FAILURES
-    }
-
     /// Whether the last try must be made again, with no openings held up but those like a semaphore's.
     pub fn end_if_intrusive(&mut self) -> bool {
-        self.may_have_interrupted && !std::mem::replace(&mut self.is_over, true)
+        self.was_interrupted && !std::mem::replace(&mut self.is_over, true)
     }
 }
 
@@ -60,6 +46,7 @@ pub struct Places<'a> {
     survey: &'a mut Survey,
     /// Its slot, and what it reads. The folders that lead there are the same in a `/tmp` of its own.
     needed: Vec<PathBuf>,
+    work: PathBuf,
     semaphores: Semaphores,
     /// By the device of each file system, with the most that the run may keep there.
     rooms: BTreeMap<u64, (Room, u64)>,
@@ -68,7 +55,9 @@ pub struct Places<'a> {
     /// Whether the run can write anywhere.
     is_unconfined: bool,
     held: Held,
-    has_seen_call: bool,
+    /// The closed folder that the run has asked for, until it turns to its own.
+    lacks: Option<PathBuf>,
+    has_been_refused: bool,
 }
 
 impl<'a> Places<'a> {
@@ -90,7 +79,7 @@ impl<'a> Places<'a> {
         }
         let closed = shared.uncovered().filter(|_| is_confined).flat_map(Path::canonicalize);
         let closed = Vec::from_iter(closed);
-        held.entries = (!closed.is_empty() || survey.misaims.is_some()) && !survey.is_over;
+        held.entries = !closed.is_empty() && !survey.is_over;
         held.openings = held.entries || is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
         held.semaphores = is_confined
@@ -105,12 +94,14 @@ impl<'a> Places<'a> {
         Ok(Self {
             survey,
             needed,
+            work: std::env::current_dir()?,
             semaphores,
             rooms,
             closed,
             is_unconfined,
             held,
-            has_seen_call: false,
+            lacks: None,
+            has_been_refused: false,
         })
     }
 
@@ -123,40 +114,41 @@ impl<'a> Places<'a> {
         !self.rooms.is_empty()
     }
 
-    pub fn misaims(&mut self) -> Option<&mut Misaims> {
-        self.survey.misaims.as_mut()
-    }
-
     pub fn semaphores(&mut self) -> &mut Semaphores {
         self.survey.has_semaphores = true;
         &mut self.semaphores
     }
 
-    /// A call of the thread with this folder in `/proc` is held up.
-    pub fn note_caller(&mut self, thread: &Path) -> io::Result<()> {
-        self.has_seen_call = true;
-        let is_at_risk = || Caller::of(thread).is_some_and(|it| it.may_be_interrupted());
-        if self.held.openings {
-            self.survey.may_have_interrupted |= is_at_risk();
-        } else if self.held.semaphores && is_at_risk() {
+    /// A signal has interrupted a call that was held up. Tells whether the try can still count.
+    pub fn note_interruption(&mut self) -> Result<bool, Fault> {
+        self.survey.was_interrupted |= self.held.openings;
+        if self.held.semaphores && !self.held.openings {
             // No try can hold up fewer calls.
-            return Err(lack_of(Path::new(semaphores::FOLDER)));
+            return Err(Fault::Disturbed(lack_of(Path::new(semaphores::FOLDER)).to_string()));
         }
-        Ok(())
-    }
-
-    /// It may have failed of a call that a signal ended before the warden had seen any.
-    pub fn note_failure(&mut self) {
-        self.survey.has_failed_unseen = self.held.openings && !self.has_seen_call;
+        Ok(!self.held.openings)
     }
 
     /// The run is about to make or write what lies at this path.
     pub fn note_write(&mut self, path: &Path) -> io::Result<()> {
+        // A relative path comes by way of the caller's folder there.
+        let is_absolute = !path.starts_with("/proc") || path.starts_with(ANCHOR);
         let folder = path.parent().and_then(|it| it.canonicalize().ok());
         let Some((folder, name)) = folder.zip(path.file_name()) else { return Ok(()) };
         let path = folder.join(name);
         if let Some(closed) = self.closed.iter().find(|it| self.is_open_elsewhere(it, &path)) {
-            return Err(lack_of(closed));
+            // One that comes back to it after it has written elsewhere has not fallen back.
+            if self.has_been_refused && self.lacks.is_none() {
+                return Err(lack_of(closed));
+            }
+            (self.lacks, self.has_been_refused) = (Some(closed.clone()), true);
+        } else if self.work.parent().is_some_and(|run| path.starts_with(run))
+            && let Some(closed) = self.lacks.take()
+            && !(is_absolute
+                && path.starts_with(&self.work)
+                && !path.starts_with(self.work.join(CHECKPOINT)))
+        {
+            return Err(lack_of(&closed));
         }
         if self.is_unconfined && !path.metadata().is_ok_and(|it| !it.is_file()) {
             self.watch_disk(
@@ -209,6 +201,22 @@ impl<'a> Places<'a> {
             return Err(io::Error::new(ErrorKind::StorageFull, cause));
         }
         Ok(())
+    }
+
+    /// Fails unless the run so far has done without what it was refused. It has if its next write went to
+    /// `$TMPDIR`, and it did not complain. Where no call can be held up, only a complaint shows a refusal.
+    pub fn check_refusals(&self, log: &Log, is_listening: bool) -> io::Result<()> {
+        if let Some(closed) = &self.lacks {
+            return Err(lack_of(closed));
+        }
+        let may_be_refused = self.has_been_refused || !is_listening && self.held != Held::default();
+        match COMPLAINTS.iter().find(|&it| may_be_refused && log.to_string().contains(it)) {
+            Some(complaint) => Err(io::Error::other(format!(
+                "the program says {complaint:?}, which this node may have caused; \
+                 have it use $TMPDIR, or let the node make namespaces"
+            ))),
+            None => Ok(()),
+        }
     }
 
     pub fn check(&mut self, family: &[Process]) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! The only unsafe code of the runner: signal set-up, namespaces, and starting a confined process.
+//! The runner's unsafe code, but for the sentry's: signal set-up, namespaces, and starting a confined process.
 //!
 //! `std::process::Command` can confine a child only in a `pre_exec` hook, which makes it `fork`
 //! and copy the page tables. This does what `posix_spawn` does instead: the child borrows the
@@ -8,18 +8,22 @@
 use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::{self, MaybeUninit};
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::{env, fs, io, panic, ptr};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, UnshareFlags};
 use seccompiler::BpfProgramRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+use super::keeper::STANDSTILL;
+use super::listener::Listener;
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
@@ -61,14 +65,15 @@ pub fn become_warden() -> io::Result<()> {
     Ok(process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 
-/// Starts the program as the leader of a new process group. With a filter, also gives the descriptor
-/// on which the calls arrive that it holds up.
+/// Starts the program as the leader of a new process group. With a filter, also gives the
+/// listener at which the calls arrive that it holds up.
 pub fn spawn(
     launch: &Launch,
     program: &Path,
     command: &[String],
     filter: Option<BpfProgramRef>,
-) -> io::Result<(Pid, Option<OwnedFd>)> {
+) -> io::Result<(Pid, Option<Listener>)> {
+    let (rung, bell) = filter.map(|_| io::pipe()).transpose()?.unzip();
     let program = CString::new(program.as_os_str().as_bytes())?;
     let (command, environment) = (c_strings(command)?, c_strings(launch.environment)?);
     let mut child = Child {
@@ -76,8 +81,8 @@ pub fn spawn(
         program: &program,
         argv: &pointers(&command),
         envp: &pointers(&environment),
-        filter,
-        listener: None,
+        filter: filter.zip(rung.as_ref().map(AsFd::as_fd)),
+        holding: None,
         error: None,
     };
     // Elements of 16 bytes give the alignment that a stack needs.
@@ -89,8 +94,9 @@ pub fn spawn(
     // No signal has a handler that could run in it.
     let pid = check(unsafe { libc::clone(enter, top, flags, (&raw mut child).cast()) })?;
     let pid = Pid::from_raw(pid).expect("clone gives the parent a positive id");
+    let listener = child.holding.zip(bell).map(|(holding, bell)| Listener::new(holding, bell));
     match child.error {
-        None => Ok((pid, child.listener)),
+        None => Ok((pid, listener)),
         Some(error) => {
             process::waitpid(Some(pid), WaitOptions::empty())?;
             Err(error)
@@ -143,6 +149,37 @@ pub fn listen(filter: BpfProgramRef) -> io::Result<OwnedFd> {
     let result = if result < 0 { install(0) } else { result };
     // SAFETY: the descriptor is new, so it has no other owner.
     check(result as c_int).map(|listener| unsafe { OwnedFd::from_raw_fd(listener) })
+}
+
+/// What a [`Listener`] is made of.
+pub struct Holding {
+    pub calls: OwnedFd,
+    pub teller: Pid,
+    pub first_id: u64,
+}
+
+/// Starts a sibling that makes one held call at once, and one for each byte. Makes system calls only.
+fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
+    // SAFETY: the copy has memory of its own, uses no owner of what it closes, and runs no destructor.
+    unsafe {
+        let copy = libc::syscall(libc::SYS_clone, libc::CLONE_PARENT | libc::SIGCHLD, 0, 0, 0, 0);
+        if let Some(teller) = Pid::from_raw(check(copy as c_int)?) {
+            return Ok(teller);
+        }
+        let _ = (process::chdir(c"/"), rustix::stdio::dup2_stdin(rung));
+        libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
+        while libc::fallocate(-1, 0, 0, 0) == 0 && libc::read(0, [0u8].as_mut_ptr().cast(), 1) == 1
+        {
+        }
+        libc::_exit(0)
+    }
+}
+
+/// Waits for a held call, unless that takes as long as a pause would.
+pub fn call_arrives(listener: BorrowedFd) -> bool {
+    let (mut ready, patience) = ([PollFd::new(&listener, PollFlags::IN)], STANDSTILL.try_into());
+    let _ = poll(&mut ready, patience.ok().as_ref());
+    ready[0].revents().contains(PollFlags::IN)
 }
 
 /// Call it only when the listener is ready to be read. `None` if the call was given up meanwhile.
@@ -234,16 +271,6 @@ pub fn assist(
     unsafe { libc::_exit((!matches!(served, Ok(Ok(())))).into()) }
 }
 
-/// Can be read once a child or a traced process has stopped or ended.
-pub fn child_signals() -> io::Result<OwnedFd> {
-    // SAFETY: a set of zeros is empty, and the descriptor is new, so it has no other owner.
-    unsafe {
-        let mut set = mem::zeroed();
-        libc::sigaddset(&raw mut set, libc::SIGCHLD);
-        check(libc::signalfd(-1, &raw const set, 0)).map(|it| OwnedFd::from_raw_fd(it))
-    }
-}
-
 /// Takes the pending `SIGCHLD`, and gives its child if that had stopped or gone on. Unlike a wait, it
 /// tells of that after the child's end too. Only the first such signal since the last call is kept.
 pub fn take_stopped_child() -> Option<Pid> {
@@ -255,104 +282,6 @@ pub fn take_stopped_child() -> Option<Pid> {
         let is_pause = [libc::CLD_STOPPED, libc::CLD_CONTINUED].contains(&info.si_code);
         is_pause.then(|| Pid::from_raw(info.si_pid())).flatten()
     }
-}
-
-pub enum Trace {
-    Begin,
-    Interrupt,
-    /// Lets it go on with this signal, or with none for 0.
-    Deliver(c_int),
-    /// Until it gets `SIGCONT`, as if it were not traced.
-    LeaveStopped,
-    /// Lets it go on untraced, with this signal or with none for 0.
-    End(c_int),
-}
-
-/// Gives whether that was done. The process may be gone, or have another tracer.
-pub fn trace(process: Pid, step: Trace) -> bool {
-    const BIRTHS: c_int =
-        libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEVFORK | libc::PTRACE_O_TRACECLONE;
-    let (request, number) = match step {
-        Trace::Begin => (libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXEC | BIRTHS),
-        Trace::Interrupt => (libc::PTRACE_INTERRUPT, 0),
-        Trace::Deliver(signal) => (libc::PTRACE_CONT, signal),
-        Trace::LeaveStopped => (libc::PTRACE_LISTEN, 0),
-        Trace::End(signal) => (libc::PTRACE_DETACH, signal),
-    };
-    // SAFETY: these requests take a number, and touch no memory.
-    unsafe { libc::ptrace(request, process.as_raw_pid(), 0usize, number as usize) == 0 }
-}
-
-/// The process or thread for whose birth a traced process has stopped.
-pub fn child_born(process: Pid) -> Option<Pid> {
-    let mut id: libc::c_ulong = 0;
-    // SAFETY: the request fills a value of this type.
-    unsafe { libc::ptrace(libc::PTRACE_GETEVENTMSG, process.as_raw_pid(), 0usize, &raw mut id) };
-    Pid::from_raw(id as i32)
-}
-
-/// A system call, with its arguments as `read` and `write` take them.
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
-pub struct Call {
-    /// Negative if the process was in none.
-    pub number: i64,
-    pub descriptor: i32,
-    pub length: i64,
-    pub result: i64,
-}
-
-/// The call from which a traced process was returning when it stopped.
-#[cfg(target_arch = "x86_64")]
-pub fn last_call(process: Pid) -> Option<Call> {
-    // SAFETY: it holds only numbers.
-    let mut all: libc::user_regs_struct = unsafe { mem::zeroed() };
-    // SAFETY: the request fills a value of this type.
-    let result =
-        unsafe { libc::ptrace(libc::PTRACE_GETREGS, process.as_raw_pid(), 0usize, &raw mut all) };
-    (result == 0).then_some(Call {
-        number: all.orig_rax as i64,
-        descriptor: all.rdi as i32,
-        length: all.rdx as i64,
-        result: all.rax as i64,
-    })
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-pub fn last_call(_: Pid) -> Option<Call> {
-    None
-}
-
-/// Of the signal at which a traced process has stopped, unless the kernel raised it. A process outside
-/// the PID namespace has the id 0.
-pub fn sender_of_signal(process: Pid) -> Option<i32> {
-    // SAFETY: it holds only numbers, and the request fills a value of this type.
-    unsafe {
-        let mut info: libc::siginfo_t = mem::zeroed();
-        let result =
-            libc::ptrace(libc::PTRACE_GETSIGINFO, process.as_raw_pid(), 0usize, &raw mut info);
-        sender(&info).filter(|_| result == 0)
-    }
-}
-
-/// The first few signals that wait for a traced process which has stopped, each with its sender.
-pub fn pending_signals(process: Pid) -> Vec<(c_int, Option<i32>)> {
-    const MOST: usize = 8;
-    const PEEKSIGINFO_SHARED: u32 = 1;
-    let range =
-        libc::ptrace_peeksiginfo_args { off: 0, flags: PEEKSIGINFO_SHARED, nr: MOST as i32 };
-    // SAFETY: they hold only numbers, and the request fills at most as many as `range` asks for.
-    unsafe {
-        let mut infos: [libc::siginfo_t; MOST] = mem::zeroed();
-        let (request, pid) = (libc::PTRACE_PEEKSIGINFO, process.as_raw_pid());
-        let count = libc::ptrace(request, pid, &raw const range, infos.as_mut_ptr()).max(0);
-        infos[..count as usize].iter().map(|it| (it.si_signo, sender(it))).collect()
-    }
-}
-
-fn sender(info: &libc::siginfo_t) -> Option<i32> {
-    let is_sent = [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL].contains(&info.si_code);
-    // SAFETY: a signal with one of these codes has that field.
-    is_sent.then(|| unsafe { info.si_pid() }.max(0))
 }
 
 /// Enters new namespaces.
@@ -387,8 +316,9 @@ struct Child<'a> {
     program: &'a CStr,
     argv: &'a [*const c_char],
     envp: &'a [*const c_char],
-    filter: Option<BpfProgramRef<'a>>,
-    listener: Option<OwnedFd>,
+    /// With the pipe that the teller reads.
+    filter: Option<(BpfProgramRef<'a>, BorrowedFd<'a>)>,
+    holding: Option<Holding>,
     error: Option<io::Error>,
 }
 
@@ -404,7 +334,14 @@ impl Child<'_> {
     /// Makes system calls only: it neither allocates nor panics.
     fn exec(&mut self) -> io::Result<Infallible> {
         // The table of descriptors is shared until here, so the warden gets the listener.
-        self.listener = self.filter.map(listen).transpose()?;
+        if let Some((filter, rung)) = self.filter {
+            let (calls, teller) = (listen(filter)?, start_teller(rung)?);
+            let Holding { calls, first_id, .. } =
+                self.holding.insert(Holding { calls, teller, first_id: 0 });
+            let first = call_arrives(calls.as_fd()).then(|| next_call(calls.as_fd()));
+            *first_id = first.transpose()?.flatten().ok_or(io::ErrorKind::WouldBlock)?.id;
+            end_call(calls.as_fd(), *first_id, None)?;
+        }
         // Some containers refuse every `unshare`, and this does the same.
         // SAFETY: no descriptor has this number.
         check(unsafe {

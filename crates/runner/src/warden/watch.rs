@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, PipeReader, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
@@ -17,17 +17,18 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 use super::folder::Folder;
 use super::inputs::Inputs;
 use super::keeper::{Keeper, STANDSTILL};
+use super::listener::Listener;
 use super::log::Log;
+use super::outsiders::{Outsiders, PAUSED};
 use super::places::Places;
 use super::progress::Progress;
 use super::read_only::ReadOnly;
 use super::sandbox::Granted;
 use super::shared::SharedFolders;
-use super::stdout::{Stdout, Terms};
-use super::steps::Steps;
-use super::{Fault, family, folder, memory, open, openings};
+use super::stdout::Stdout;
+use super::{Fault, Try, family, folder, memory, open, openings};
 use crate::Doubt;
-use crate::machine::{Kills, RefusedForks};
+use crate::machine::{self, Kills, RefusedForks};
 use crate::protocol::{Limits, PROGRESSED, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
@@ -45,8 +46,6 @@ const HEAVY_FILE_BYTES: u64 = 16 << 20;
 const OUT_OF_MEMORY: &str =
     "the machine ran out of memory, and the kernel may have killed one of the task's processes";
 const OUT_OF_PROCESSES: &str = "the node's cgroup refused a new process, which may have been the task's; raise its pids.max or TasksMax";
-const PAUSED: &str = "the run was paused, as by a frozen container, a suspended machine or SIGSTOP, \
-    which may have cut its output; if no pause can, give the kind `suspendable = true`";
 const FOREIGN: &str = ": the sandbox ends so a program for another processor, such as a 32-bit one \
     on anything but x86-64 and ARM; build it for this one";
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
@@ -59,7 +58,7 @@ pub struct Watch<'a, 'o> {
     pub printed: PipeReader,
     pub stdout: Option<Stdout<'a>>,
     /// Where the task's calls arrive, if they are held up.
-    pub listener: Option<OwnedFd>,
+    pub listener: Option<Listener>,
     pub places: Places<'a>,
     pub folder: &'a Folder,
     pub inputs: &'a Inputs,
@@ -75,7 +74,12 @@ pub struct Watch<'a, 'o> {
     /// `None` if the sandbox is off, or the task is not patrolled.
     pub granted: Option<&'a Granted>,
     pub log: &'a mut Log,
-    pub steps: &'a mut Steps,
+    /// `None` for the synthetic program.
+    pub outsiders: Option<Outsiders<'a>>,
+    /// What the machine's threads must stay under, as [`machine::most_threads`] gives it.
+    pub most_threads: u64,
+    /// What the checks have found that only a program which checks its writes would notice.
+    pub doubt: Option<Doubt>,
     /// Set if the task ended by a signal that a machine sends to every process as it shuts down.
     pub may_be_shut_down: &'a mut bool,
     /// `None` if the task bears a pause.
@@ -85,27 +89,27 @@ pub struct Watch<'a, 'o> {
 
 impl Watch<'_, '_> {
     /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
-    /// That holds the terms of another try, if one is needed.
-    pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
+    pub fn until_over(mut self) -> Result<Try, Fault> {
         let mut watched = self.watch();
         if matches!(watched, Ok(()) | Err(Fault::Task(_))) {
-            watched = self.check_undisturbed().and(watched);
+            watched = self.check_undisturbed(&[]).and(watched);
         }
-        self.steps.conclude();
+        self.listener.as_mut().map(Listener::dismiss_teller);
         let copied = self.outwait_copy();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
-        if let Err(Fault::Outgrown) = watched {
+        match watched {
             // Another try would only pass the limit again.
-            self.check_folder(&[])?;
+            Err(Fault::Outgrown) => self.check_folder(&[])?,
+            // Or run the machine out of memory again.
+            Err(Fault::Disturbed(_)) => self.check_machine(&[])?,
+            _ => {}
         }
         watched.and(copied)?;
         while self.read_log()? {}
+        self.places.check_refusals(self.log, self.listener.is_some())?;
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
         self.check_memory(self.shared.used_bytes()?)?;
-        if !status.success() {
-            self.places.note_failure();
-        }
         // A lone process that ended well was not killed, which spares the costly count of kills.
         let is_whole =
             || !self.places.has_disk() && status.success() && family::was_alone(self.leader);
@@ -118,7 +122,15 @@ impl Watch<'_, '_> {
         *self.may_be_shut_down = [SIGTERM, SIGHUP, SIGKILL].into_iter().any(ended_by);
         let cause = if ended_by(SIGSYS) { FOREIGN } else { "" };
         refuse_if(!status.success(), || format!("ended with {status}{cause}"))?;
-        self.stdout.as_mut().map_or(Ok(None), Stdout::finish)
+        let another = self.stdout.as_mut().map_or(Ok(None), Stdout::finish)?;
+        Ok(another.map_or(Try::Last(self.doubt_so_far()?), Try::Another))
+    }
+
+    /// With that of the checkpoint from which the try goes on.
+    fn doubt_so_far(&self) -> io::Result<Option<Doubt>> {
+        let of_outsiders = self.outsiders.as_ref().map_or(Ok(None), Outsiders::doubt)?;
+        let inherited = self.progress.as_ref().and_then(|it| it.doubt);
+        Ok(inherited.or(of_outsiders).or(self.doubt.filter(|_| self.forks.is_some())))
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
@@ -232,7 +244,8 @@ impl Watch<'_, '_> {
             // A walk of many files or pages is spaced out, and this must not be.
             when_due(started, &mut machine_at, || {
                 let family = family::descendants()?;
-                self.follow(&family)?;
+                self.check_outsiders(&family)?;
+                self.give_up_if_paused(self.keeper.is_some_and(Keeper::has_told_of_pause))?;
                 self.check_machine(&family).map(|()| PATROL_GAP)
             })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
@@ -250,34 +263,41 @@ impl Watch<'_, '_> {
         // The number comes first, so that the checks cover all that led to it.
         let declared = self.progress.as_ref().map(|it| it.declared()).transpose()?;
         let Some(number) = declared.flatten() else { return Ok(()) };
-        self.check_machine(&family::descendants()?)?;
-        self.check_undisturbed()?;
-        let Some(progress) = &mut self.progress else { return Ok(()) };
-        progress.doubt = progress.doubt.or(self.steps.was_one_spared().then_some(Doubt::Untraced));
+        let family = family::descendants()?;
+        self.check_machine(&family)?;
+        let counts = self.check_undisturbed(&family)?;
+        self.places.check_refusals(self.log, self.listener.is_some())?;
+        let doubt = self.doubt_so_far()?;
+        let Some(progress) = self.progress.as_mut().filter(|_| counts) else { return Ok(()) };
+        progress.doubt = doubt;
         Ok(progress.begin_copy(number, ran)?)
     }
 
     /// Waits for the helpers' word, so that the answer covers all that the task has done so far.
-    fn check_undisturbed(&mut self) -> Result<(), Fault> {
-        if let Some(keeper) = self.keeper {
-            self.steps.ask(self.leader)?;
-            self.give_up_if_paused(keeper.was_paused() || self.steps.is_one_stopped())?;
+    /// Gives `false` if the try goes on only as a survey.
+    fn check_undisturbed(&mut self, family: &[family::Process]) -> Result<bool, Fault> {
+        self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))?;
+        self.check_outsiders(family)?;
+        self.granted.map_or(Ok(()), Granted::check)?;
+        let Some(listener) = &mut self.listener else { return Ok(true) };
+        listener.settle(|it| openings::answer(it, self.stdout.as_mut(), &mut self.places))?;
+        if !listener.has_missed {
+            return Ok(true);
         }
-        Ok(self.granted.map_or(Ok(()), Granted::check)?)
+        self.doubt = Some(Doubt::Interrupted);
+        self.places.note_interruption()
     }
 
-    fn follow(&mut self, family: &[family::Process]) -> Result<(), Fault> {
-        let Some(keeper) = self.keeper else { return Ok(()) };
-        self.steps.follow(family, self.leader)?;
-        self.give_up_if_paused(keeper.has_told_of_pause())
+    fn check_outsiders(&mut self, family: &[family::Process]) -> Result<(), Fault> {
+        self.outsiders.as_mut().map_or(Ok(()), |it| it.check(family, self.leader))
     }
 
     /// A pause cuts blocked writes short and lets timers run out. It would do so alike in a second run.
     fn give_up_if_paused(&self, was_paused: bool) -> Result<(), Fault> {
-        if self.keeper.is_some() && (was_paused || self.steps.were_paused()) {
+        if self.keeper.is_some() && was_paused {
             return Err(io::Error::other(PAUSED).into());
         }
-        if self.steps.may_be_cut() { Err(Fault::Traced) } else { Ok(()) }
+        Ok(())
     }
 
     fn end_copy(&mut self) -> Result<(), Fault> {
@@ -299,12 +319,12 @@ impl Watch<'_, '_> {
     }
 
     fn answer_call(&mut self, called: PollFlags) -> Result<(), Fault> {
-        let Some(listener) = &self.listener else { return Ok(()) };
+        let Some(listener) = &mut self.listener else { return Ok(()) };
         if called.contains(PollFlags::IN) {
             openings::answer(listener, self.stdout.as_mut(), &mut self.places)?;
         }
         if called.contains(PollFlags::HUP) {
-            self.listener = None;
+            return Err(Fault::Disturbed("something killed the warden's helper".to_owned()));
         }
         Ok(())
     }
@@ -394,6 +414,9 @@ impl Watch<'_, '_> {
         }
         if self.forks.is_some_and(|(forks, before)| forks.count() > before) {
             return Err(io::Error::other(OUT_OF_PROCESSES).into());
+        }
+        if machine::is_near(self.most_threads, self.machine) {
+            self.doubt = Some(Doubt::FewProcesses);
         }
         Ok(self.places.check(family)?)
     }

@@ -1,7 +1,13 @@
 //! What a node refuses a run, it would refuse the second too. So such a run gives no result.
 
+use std::env::consts::ARCH;
 use std::fs;
 use std::path::Path;
+
+use seccompiler::SeccompCmpArgLen::Dword;
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
 
 use crate::disks::on_a_small_disk;
 use crate::rig::{Rig, awaiting, bash, is_given_up, kind, play, text};
@@ -30,8 +36,41 @@ pub async fn closed_tmp(rig: &Rig) {
         let outcome = rig.run(&bash(&format!("{step}; echo last")), &[]).await;
         assert!(is_given_up(&outcome), "{step}: {outcome:?}");
     }
+    for careless in [
+        "seq 5 > /tmp/lines.$$; sort /tmp/lines.$$ > $TMPDIR/sorted",
+        "exec 2> log; seq 5 > /tmp/lines.$$; sort /tmp/lines.$$ > sorted",
+        "exec 2> log; seq 5 > /tmp/lines.$$; : > $TMPDIR/f; seq 5 >> /tmp/lines.$$",
+    ] {
+        let outcome = rig.run(&bash(&format!("{careless}; echo last")), &[]).await;
+        assert!(is_given_up(&outcome), "{careless}: {outcome:?}");
+    }
+    for choice in [
+        "d=/tmp/cache.$$; mkdir -p $d 2> /dev/null || d=$TMPDIR",
+        "d=$(mktemp -dp /tmp 2> /dev/null || mktemp -dp /dev/shm 2> /dev/null || mktemp -d)",
+    ] {
+        let program = bash(&format!("{choice}; echo 5 > $d/n; cat $d/n"));
+        assert_eq!(text(rig.run(&program, &[]).await), "5\n", "{choice}");
+    }
     let program = bash("f=$(mktemp -d)/f; seq 5 > $f; wc -l < $f 2> /dev/null");
     assert_eq!(text(rig.run(&program, &[]).await), "5\n");
+}
+
+pub async fn programs_run_where_no_call_can_be_held_up() {
+    play("no-listener", NO_NAMESPACES);
+}
+
+pub async fn no_listener(rig: &Rig) {
+    let flag = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+    let asks = SeccompCondition::new(1, Dword, SeccompCmpOp::MaskedEq(flag), flag).unwrap();
+    let rules = [(libc::SYS_seccomp, vec![SeccompRule::new(vec![asks]).unwrap()])];
+    let (refusal, arch) = (SeccompAction::Errno(libc::EBUSY as u32), ARCH.try_into().unwrap());
+    let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refusal, arch).unwrap();
+    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+    for rig in [rig, &Rig::with(|_, settings| settings.sandbox = false)] {
+        assert_eq!(text(rig.sh("echo 5 > $0").await), "5\n");
+    }
+    let outcome = rig.sh("seq 5 > /tmp/lines.$$; cat /tmp/lines.$$ | wc -l > $0").await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
 pub async fn a_run_that_fills_another_disk_gives_no_result() {
@@ -94,6 +133,9 @@ pub async fn semaphores(rig: &Rig) {
             assert_eq!(text(outcome), "5\n", "{script}: {code}");
         }
     }
+    let handles = "import multiprocessing as m, signal as s
+s.signal(s.SIGALRM, print); m.get_context('fork').Lock(); print(5)";
+    assert_eq!(text(rig.run(&kind(&["python3", "-c", handles]), &[]).await), "5\n");
     let helper = "import multiprocessing as m, signal
 try: m.get_context('fork').Lock(); print(5)
 finally: open('ready', 'w'); signal.pause()";
@@ -142,14 +184,11 @@ while '(stopped)' not in open(f'/proc/{warden}/status').read(): pass
 is_open = c.open(b'/dev/null', os.O_WRONLY) > 0; os.kill(warden, s.SIGCONT); s.setitimer(0, 0)
 print(is_open)";
 
-pub async fn a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task() {
+pub async fn no_try_counts_whose_only_held_call_was_interrupted() {
     let rig = Rig::with(|_, settings| settings.sandbox = false);
-    let first_try = tempfile::tempdir().unwrap();
-    let code = format!(
-        "import os\nif not os.path.exists({0:?}): print(True); exit()\nos.rmdir({0:?})\n{OPENS_UNSEEN}; assert is_open",
-        first_try.path().to_str().unwrap()
-    );
-    assert_eq!(text(rig.run(&kind(&["python3", "-c", &code]), &[]).await), "True\n");
+    for code in [OPENS_UNSEEN, &format!("{OPENS_UNSEEN}; assert is_open")] {
+        assert_eq!(text(rig.run(&kind(&["python3", "-c", code]), &[]).await), "True\n");
+    }
 }
 
 pub async fn a_semaphore_is_not_charged_with_other_writes() {

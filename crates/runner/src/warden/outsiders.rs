@@ -1,0 +1,64 @@
+//! Whether anything outside a task has disturbed one try of it.
+//!
+//! With a [`Sentry`], the warden knows. Without one it is told only of the first process's pauses, and
+//! finds those of the others if they last until a check.
+
+use std::io;
+
+use rustix::process::Pid;
+
+use super::family::{self, Process, Stat};
+use super::sentry::Sentry;
+use super::{Fault, sys};
+use crate::Doubt;
+use crate::protocol::Order;
+
+pub const PAUSED: &str = "the run was paused, as by a frozen container, a suspended machine or SIGSTOP, \
+    which may have cut its output; if no pause can, give the kind `suspendable = true`";
+
+pub struct Outsiders<'a> {
+    /// Or why there is none.
+    sentry: Result<&'a Sentry, Doubt>,
+    order: &'a Order,
+    had_steps: bool,
+}
+
+impl<'a> Outsiders<'a> {
+    /// Call it before the task starts.
+    pub fn begin(sentry: Result<&'a Sentry, Doubt>, order: &'a Order) -> io::Result<Self> {
+        match sentry {
+            Ok(sentry) => sentry.begin()?,
+            Err(_) => _ = sys::take_stopped_child(),
+        }
+        Ok(Self { sentry, order, had_steps: false })
+    }
+
+    /// Call it before the first process is reaped.
+    pub fn check(&mut self, family: &[Process], leader: Pid) -> Result<(), Fault> {
+        if let Ok(sentry) = self.sentry {
+            return sentry.signal(self.order.suspendable)?.map_or(Ok(()), |number| {
+                Err(Fault::Disturbed(format!("something outside the task sent it signal {number}")))
+            });
+        }
+        if self.order.suspendable {
+            return Ok(());
+        }
+        self.had_steps |= family.len() > 1 || Stat::of(leader).is_none_or(|it| it.has_reaped);
+        if family::has_stopped(leader)
+            || sys::take_stopped_child() == Some(leader)
+            || family.iter().any(|step| Stat::of(step.pid).is_some_and(|it| it.is_stopped))
+        {
+            return Err(io::Error::other(PAUSED).into());
+        }
+        Ok(())
+    }
+
+    /// Why the try so far can have been disturbed although it passed its checks.
+    pub fn doubt(&self) -> io::Result<Option<Doubt>> {
+        match self.sentry {
+            Ok(sentry) => sentry.doubt(self.order.checks_writes),
+            Err(_) if self.order.checks_writes => Ok(self.had_steps.then_some(Doubt::Pauses)),
+            Err(doubt) => Ok(Some(doubt)),
+        }
+    }
+}
