@@ -78,7 +78,9 @@ pub fn fill(
     let run = if is_linked { ANCHOR.to_owned() } else { format!("/..{ANCHOR}") };
     let output = format!("{run}/{MADE}/{OUTPUT_STEM}");
     let checkpoint = format!("{run}/{WORK}/{CHECKPOINT}");
-    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{run}/{DATA}/{path}"));
+    // SQLite 3.40 opens no path that climbs past the root.
+    let data = if is_linked { format!("{ANCHOR}/{DATA}") } else { format!("../{DATA}") };
+    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{data}/{path}"));
     let mut command = Vec::new();
     for word in template {
         match word.as_str() {
