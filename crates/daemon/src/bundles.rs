@@ -12,16 +12,17 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
 use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use corvid_core::fleet::{Fleet, Kind};
 use corvid_core::ids::Hash;
 use corvid_core::packed;
 use corvid_formats::{BUNDLE, Source, bundled_folders};
 use corvid_link::write_program;
-use corvid_runner::Bundle;
+use corvid_runner::{Bundle, INPUT_TIME};
 use serde::{Deserialize, Serialize};
 
 pub use self::cutting::Cut;
@@ -46,7 +47,7 @@ const SYNCS_AT_ONCE: usize = 16;
 struct Recipe(Vec<Folder>);
 
 impl Recipe {
-    /// Checks what no folder's hash covers: the modes, and that nothing lies beside the folders.
+    /// Checks what no folder's hash covers: the modes and times, and that nothing lies beside the folders.
     fn has_shape_of(&self, root: &Path) -> io::Result<bool> {
         let folders = Vec::from_iter(self.0.iter().map(|it| root.join(&it.path)));
         Ok(entries(root)?.iter().all(|(path, entry)| {
@@ -55,7 +56,7 @@ impl Recipe {
                 path.starts_with(it) && path != it || entry.is_dir() && it.starts_with(path)
             };
             entry.permissions().mode() & rights == rights
-                && (folders.iter().any(belongs) || *path == root.join(MARK))
+                && (folders.iter().any(belongs) && entry.mtime() == INPUT_TIME || *path == root.join(MARK))
         }))
     }
 }
@@ -234,6 +235,8 @@ fn settle(folder: &Path) -> io::Result<()> {
     for (path, entry) in entries(folder)? {
         let mode = if entry.is_dir() { 0o755 } else { FILE_MODE };
         fs::set_permissions(&path, Permissions::from_mode(mode))?;
+        // Programs put a file's time into archives and headers.
+        File::open(&path)?.set_modified(UNIX_EPOCH + Duration::from_secs(INPUT_TIME as u64))?;
         paths.push(path);
     }
     let sync = |paths: &[PathBuf]| paths.iter().try_for_each(|it| File::open(it)?.sync_all());

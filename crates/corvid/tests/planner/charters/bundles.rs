@@ -194,6 +194,15 @@ fn a_bundles_files_are_on_the_device_of_its_folders() {
 }
 
 #[test]
+fn a_bundles_files_have_one_time_even_if_an_earlier_release_unpacked_them() {
+    let fleet = Deployed::of(1, 1);
+    let file = fleet.unpack_on_lone_rover("stat -c %Y ${0%/*} ${0%/*}/* | uniq", &kind(1));
+    assert_eq!(fleet.told_on("r1", "first"), "946684800\n");
+    fs::File::open(file).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
+    assert_eq!(fleet.told_on("r1", "second"), "946684800\n");
+}
+
+#[test]
 fn a_bundle_that_has_arrived_asks_for_the_vouch_that_it_lacks() {
     let fleet = Deployed::of(1, 1);
     let kind = |version| kind(version).replace("main'", "main', 'cat /opt/corvid-site.conf'");
