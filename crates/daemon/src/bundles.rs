@@ -56,7 +56,8 @@ impl Recipe {
                 path.starts_with(it) && path != it || entry.is_dir() && it.starts_with(path)
             };
             entry.permissions().mode() & rights == rights
-                && (folders.iter().any(belongs) && entry.mtime() == INPUT_TIME || *path == root.join(MARK))
+                && (folders.iter().any(belongs) && entry.mtime() == INPUT_TIME
+                    || *path == root.join(MARK))
         }))
     }
 }

@@ -62,25 +62,18 @@ impl Output {
     }
 }
 
-/// Scripts join `$PWD` to a path, which works only if that climbs out of the working folder, or if
-/// a link there leads back. The first puts dots into it, at which programs cut a file's name. The second
-/// shows in `*`. So there is a link only where the command names a file, or has checkpoints there anyway.
-pub fn links_anchor(kind: &Kind, output: &Output) -> bool {
-    output.form == OutputForm::Folder || !output.ending.is_empty() || kind.keeps_checkpoints()
-}
-
+/// Programs cut a path at a dot to name other files, so none but an extension has one. A program that only
+/// prints gets its inputs by relative paths, and so its working folder needs no link for `$PWD/`.
 pub fn fill(
     template: &[String],
     inputs: &[InputFile],
     args: &[String],
-    is_linked: bool,
+    form: OutputForm,
 ) -> Vec<String> {
-    let run = if is_linked { ANCHOR.to_owned() } else { format!("/..{ANCHOR}") };
-    let output = format!("{run}/{MADE}/{OUTPUT_STEM}");
-    let checkpoint = format!("{run}/{WORK}/{CHECKPOINT}");
-    // SQLite 3.40 opens no path that climbs past the root.
-    let data = if is_linked { format!("{ANCHOR}/{DATA}") } else { format!("../{DATA}") };
-    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{data}/{path}"));
+    let output = format!("{ANCHOR}/{MADE}/{OUTPUT_STEM}");
+    let checkpoint = format!("{ANCHOR}/{WORK}/{CHECKPOINT}");
+    let run = if form == OutputForm::Stdout { ".." } else { ANCHOR };
+    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{run}/{DATA}/{path}"));
     let mut command = Vec::new();
     for word in template {
         match word.as_str() {

@@ -22,7 +22,7 @@ use seccompiler::{
 
 use super::{calls, folder, sys};
 use crate::names::{ANCHOR, BUNDLE, DESCRIPTOR};
-use crate::protocol::Order;
+use crate::protocol::{Order, OutputForm};
 
 type Failure = Box<dyn Error + Send + Sync>;
 /// A call, and what must hold of its arguments.
@@ -36,20 +36,16 @@ pub fn open(order: &Order) -> io::Result<OwnedFd> {
         io::Error::other(format!("tasks need descriptor {DESCRIPTOR}; raise `ulimit -n` to 1024"))
     })?;
     fcntl_setfd(&anchor, FdFlags::empty())?;
-    if order.links_anchor {
-        link_from(Path::new("."))?;
+    if order.output != OutputForm::Stdout {
+        // Scripts put `$PWD/` before a path, which must then lead to the same place.
+        let joined = Path::new(&ANCHOR[1..]);
+        fs::create_dir_all(joined.with_file_name(""))?;
+        symlink(ANCHOR, joined)?;
     }
     let link = Path::new(ANCHOR).join(BUNDLE);
     fs::remove_file(&link).or_else(folder::ignore_missing)?;
     order.bundle.iter().try_for_each(|bundle| symlink(&bundle.folder, &link))?;
     Ok(anchor)
-}
-
-/// Lets the paths of a run lead to the same places when they are joined to that of this folder.
-pub fn link_from(folder: &Path) -> io::Result<()> {
-    let link = folder.join(&ANCHOR[1..]);
-    fs::create_dir_all(link.parent().unwrap_or(folder))?;
-    symlink(ANCHOR, link)
 }
 
 /// The path by which the task knows its program.

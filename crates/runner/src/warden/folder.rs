@@ -10,7 +10,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
-use super::{Fault, anchor, attributes, namespaces};
+use super::{Fault, attributes, namespaces};
+use crate::names::ANCHOR;
 use crate::protocol::{DATA, INPUT_TIME, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
@@ -45,8 +46,7 @@ impl Folder {
     fn furnish(&self) -> io::Result<()> {
         fs::create_dir(self.work())?;
         env::set_current_dir(self.work())?;
-        [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)?;
-        anchor::link_from(&self.run())
+        [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)
     }
 
     pub fn root(&self) -> &Path {
@@ -166,7 +166,10 @@ pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bo
     let is_written =
         |it: &Option<fs::Metadata>| it.as_ref().is_none_or(|it| it.mtime() != INPUT_TIME);
     let beside_inputs = [INPUTS, DATA].map(Path::new).into_iter().flat_map(walk).filter(is_written);
-    let entries = [".", MADE].map(Path::new).into_iter().flat_map(walk).chain(beside_inputs);
+    let link = Path::new(".").join(&ANCHOR[1..]);
+    let made = [".", MADE].map(Path::new).into_iter().flat_map(entries);
+    let made = made.filter(|it| it.as_ref().is_none_or(|it| !link.starts_with(it.0.path())));
+    let entries = made.map(|entry| entry.map(|it| it.1)).chain(beside_inputs);
     for size in others.map(Some).chain(entries.map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
