@@ -294,6 +294,8 @@ class Dataset(TypedDict):
     flagged: bool
     refused: bool
     withdrawn: Withdrawal | None
+    replaced: bool
+    outdated: Outdated | None
 
 
 class Lack(TypedDict):

@@ -14,10 +14,10 @@ import {
   peer,
   table,
 } from "../parts.js";
-import { count, digits, size } from "../words.js";
+import { REGIONAL, count, digits, size } from "../words.js";
 
 export async function copiesView(source, { prefix, after }) {
-  const [{ keepers, away, lost, datasets, bytes }, page] = await Promise.all([
+  const [{ keepers, away, lost, datasets, bytes, regional }, page] = await Promise.all([
     source.view("unsaved"),
     source.live && fullPage(source, "datasets", { unsaved: true, prefix, after }),
   ]);
@@ -39,6 +39,7 @@ export async function copiesView(source, { prefix, after }) {
       "Only one copy",
       "Data that is not yet saved: it would be lost with its node. Datasets travel in packs.",
     ),
+    regional && h("p.warning", REGIONAL),
     lost.length > 0 &&
       card(
         "Lost",

@@ -16,7 +16,18 @@ import {
   tile,
 } from "../parts.js";
 import { href } from "../route.js";
-import { RETRIABLE, count, digits, due, heard, size, span, sum, undetected } from "../words.js";
+import {
+  REGIONAL,
+  RETRIABLE,
+  count,
+  digits,
+  due,
+  heard,
+  size,
+  span,
+  sum,
+  undetected,
+} from "../words.js";
 
 export async function plansView(source, { after }) {
   const [plans, nodes, unsaved, flags] = await Promise.all([
@@ -56,6 +67,7 @@ export async function plansView(source, { after }) {
         : "As they stood when the run ended.",
     ),
     h("div.tiles", attention(source, plans, nodes, unsaved), flagsTile(source, plans, flags)),
+    unsaved.regional && h("p.note", REGIONAL),
     first && card(named(first.name), outlook(first), progressOf(source, first, history)),
     card(
       "All plans",

@@ -262,7 +262,7 @@ struct Report {
     unfinished: u64,
     /// Results that did not reach this node in time.
     elsewhere: u64,
-    /// Results that `--follow` gave up on, since they were released or lost and did not come.
+    /// Results that `--follow` gave up on, since they did not come, and may be released or lost.
     gone: u64,
     /// Outputs that are sent only on request, and were not asked for.
     on_request: u64,
@@ -463,7 +463,7 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.empty, "left out as empty"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),
-            (report.gone, "left out as released or lost"),
+            (report.gone, "left out, since they did not come and may be gone"),
             (report.on_request, "left out as sent only on request; --priority asks for them"),
             (report.withdrawn, "left out as withdrawn; --withdrawn writes them"),
         ];

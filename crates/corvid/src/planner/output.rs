@@ -244,6 +244,8 @@ pub fn standing(dataset: &Dataset) -> String {
         (dataset.flagged, "flagged"),
         (dataset.refused, "refused"),
         (dataset.withdrawn.is_some(), "withdrawn"),
+        (dataset.replaced, "replaced"),
+        (dataset.outdated.is_some(), "outdated"),
     ])
 }
 

@@ -29,7 +29,11 @@ pub async fn plans(
     State(api): State<Api>,
     Query(PlansQuery { latest, stale }): Query<PlansQuery>,
 ) -> Answer<Vec<PlanStatus>> {
-    let take = |node: &Inspector| Ok((node.plan_states(), Facts::of(node)));
+    let take = move |node: &Inspector| {
+        let mut plans = node.plan_states();
+        plans.retain(|plan| !(latest && is_made_again(node, plan)));
+        Ok((plans, Facts::of(node)))
+    };
     let found = api.study(stale, take, move |(plans, facts), as_of| {
         let revised = if latest { names_of_revised(&plans) } else { HashSet::new() };
         (statuses(plans, &facts, as_of), revised)
@@ -40,6 +44,12 @@ pub async fn plans(
         *status = api.status(scope, stale, Some(as_of.clone())).await?.answer;
     }
     Ok(Json(View { as_of, answer: plans }))
+}
+
+/// Whether it is a repeat for which another plan of its name now stands.
+fn is_made_again(node: &Inspector, plan: &PlanState) -> bool {
+    plan.definition.as_ref().is_some_and(|it| it.def().repeat().is_some())
+        && !node.plans_named(&plan.header.name).contains(&plan.id)
 }
 
 /// The plans that any revision touches. They go by name, as one that is outvoted stands for its rival.

@@ -259,6 +259,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
     };
     let mut copies = node.copies(&item.name);
     copies.retain(|copy| copy.item.blob.hash == item.blob.hash);
+    let (validity, made) = (node.validity_of(dataset), item.lineage().map(|made| made.task));
     model::Dataset {
         name: item.name.to_string(),
         hash: item.blob.hash.to_string(),
@@ -279,6 +280,8 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         flagged: !node.is_sound(dataset),
         refused: dataset.refused,
         withdrawn: node.withdrawal_of(dataset).map(|found| withdrawal(node, found)),
+        replaced: validity.replaced,
+        outdated: made.zip(validity.outdated).map(|(task, cause)| outdated(node, task, cause)),
     }
 }
 

@@ -111,10 +111,16 @@ pub async fn why(
             let gate = gate.map_or(String::new(), |(input, condition)| {
                 format!("; its program starts only if {input} finds that {condition}")
             });
+            let edition_of = task.as_ref().and_then(|it| super::editions::full_name(node, it));
+            let task = task.map(|task| dialect.task(view::task(node, task, is_replaced)));
+            let outdated = task.as_ref().and_then(|task| task.outdated.as_ref());
+            let outdated = outdated.map_or(String::new(), |it| format!(" It {}.", it.text));
             Result::Ok(Why {
-                sentence: format!("{name} {predicate}{author}{absence}{gate}{editions}{pins}."),
-                edition_of: task.as_ref().and_then(|it| super::editions::full_name(node, it)),
-                task: task.map(|task| dialect.task(view::task(node, task, is_replaced))),
+                sentence: format!(
+                    "{name} {predicate}{author}{absence}{gate}{editions}{pins}.{outdated}"
+                ),
+                edition_of,
+                task,
                 released: node.is_released(&name),
                 datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
                 outputs,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Peer, State, TaskState};
+use crate::{Outdated, Peer, State, TaskState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -47,6 +47,12 @@ pub struct Dataset {
     /// It can never be accepted, and is kept for inspection only.
     pub refused: bool,
     pub withdrawn: Option<Withdrawal>,
+    /// A revision has replaced or dropped it.
+    #[serde(default)]
+    pub replaced: bool,
+    /// It is not replaced, but is built on a result that is, or is an edition of one.
+    #[serde(default)]
+    pub outdated: Option<Outdated>,
 }
 
 /// Datasets are kept, moved and deleted in packs.

@@ -58,8 +58,8 @@ impl Plans {
         self.calendar.first().map(|&(at, _)| at)
     }
 
-    pub fn take_review_of_editions(&mut self, now: Millis) -> Option<PlanId> {
+    pub fn take_review_of_editions(&mut self, now: Millis) -> Option<(Millis, PlanId)> {
         self.next_review_of_editions().filter(|&at| at <= now)?;
-        self.calendar.pop_first().map(|(_, plan)| plan)
+        self.calendar.pop_first()
     }
 }

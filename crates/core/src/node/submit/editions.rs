@@ -35,15 +35,16 @@ impl Node {
             return;
         }
         let now = self.cx.sure_time();
-        while let Some(plan) = self.plans.take_review_of_editions(now) {
-            self.review_editions(plan, now);
+        while let Some((since, plan)) = self.plans.take_review_of_editions(now) {
+            self.review_editions(plan, since, now);
         }
         if let Some(next) = self.plans.next_review_of_editions() {
             self.cx.wake_at(self.cx.now + (next - now).min(LONGEST_SLEEP));
         }
     }
 
-    fn review_editions(&mut self, id: PlanId, now: Millis) {
+    /// This start has not yet looked at the times from `since` on.
+    fn review_editions(&mut self, id: PlanId, since: Millis, now: Millis) {
         let Some(known) = self.plans.get(&id).filter(|it| !it.open_batches.is_empty()) else {
             return;
         };
@@ -81,8 +82,8 @@ impl Node {
                     let mut editions = self.editions_among(&earlier, plan.name(task));
                     editions.any(|(_, as_of)| as_of >= at)
                 };
-                // Another home, with other inputs, may be a moment ahead.
-                let is_its_turn = is_home && now - at < PUNCTUAL;
+                // Another home may have made one of other inputs.
+                let is_its_turn = is_home && at >= since;
                 due.extend(block.tasks.clone().filter(|task| is_its_turn || !is_dealt_with(task)));
                 latest = latest.max(at);
             }

@@ -222,7 +222,6 @@ fn a_short_edition_of_the_revising_node_does_not_keep_the_home_from_making_its_o
 }
 
 #[test]
-#[should_panic(expected = "only the short edition is made")]
 fn a_home_that_is_late_for_an_edition_makes_its_own_too() {
     let (mut bench, due) = revised_elsewhere();
     let disk = bench.hosts[0].disk.clone();

@@ -109,7 +109,7 @@ fn every_read_and_count_tells_of_a_replaced_result_at_any_depth_and_by_any_name(
     basin.correct("p", &say("a", "third"));
 
     let sign = format!("built on {second}, which a revision has replaced");
-    for words in ["get named/c", "get named/c --latest", "get late --best"] {
+    for words in ["get named/c", "get named/c --latest", "get late --best", "why late"] {
         basin.run("l1", words).exits(0).says(&sign);
     }
     assert_eq!(basin.run("l1", "get late -o late --json").exits(0).json()["outdated"], true);
@@ -124,7 +124,7 @@ fn every_read_and_count_tells_of_a_replaced_result_at_any_depth_and_by_any_name(
     for words in ["status named", "wait named", "wait named --latest"] {
         basin.run("l1", words).exits(0).says("2  built on a result that a revision has replaced");
     }
-    for words in ["status", "tasks late"] {
+    for words in ["status", "tasks late", "ls late"] {
         basin.run("l1", words).says("outdated");
     }
 }
@@ -136,4 +136,16 @@ fn the_status_of_a_revised_plan_has_the_record_of_its_revision() {
     basin.correct("p", &say("a", "second"));
     basin.run("l1", "withdraw p@r1 --reason worse").exits(0);
     basin.run("l1", "status p").says("revised as p@r1").says("1 task of p@r1 withdrawn");
+}
+
+#[test]
+fn the_list_of_plans_has_a_repeat_once_though_it_is_made_again_for_a_revised_input() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.finish("p", &say("a", "first"));
+    let daily = copy("b/{sol}", "a");
+    basin.write("daily.toml", format!("name = 'daily'\nrepeat = {{ every = '10h' }}\n{daily}"));
+    basin.run("l1", "submit daily.toml").exits(0);
+    basin.correct("p", &say("a", "second"));
+    basin.until("l1", "status --json", |ran| ran.out.matches("\"daily-2\"").count() == 2);
+    assert_eq!(basin.run("l1", "status").out.matches("daily-2 ").count(), 1);
 }
