@@ -12,7 +12,7 @@ use std::{env, iter};
 
 use super::{Fault, attributes, namespaces};
 use crate::names::ANCHOR;
-use crate::protocol::{DATA, INPUT_TIME, INPUTS, MADE};
+use crate::protocol::{DATA, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 pub const ENTRY_BYTES: u64 = 512;
@@ -163,13 +163,10 @@ impl Drop for Folder {
 /// Whether the files that the task has made, and others of these sizes, together exceed `limit_bytes`.
 pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
     let mut used: u64 = 0;
-    let is_written =
-        |it: &Option<fs::Metadata>| it.as_ref().is_none_or(|it| it.mtime() != INPUT_TIME);
-    let beside_inputs = [INPUTS, DATA].map(Path::new).into_iter().flat_map(walk).filter(is_written);
     let link = Path::new(".").join(&ANCHOR[1..]);
     let made = [".", MADE].map(Path::new).into_iter().flat_map(entries);
     let made = made.filter(|it| it.as_ref().is_none_or(|it| !link.starts_with(it.0.path())));
-    let entries = made.map(|entry| entry.map(|it| it.1)).chain(beside_inputs);
+    let entries = made.map(|entry| entry.map(|it| it.1));
     for size in others.map(Some).chain(entries.map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);

@@ -35,6 +35,8 @@ pub struct Inputs {
     has_large: bool,
     bytes_in_memory: u64,
     laid_out: HashMap<PathBuf, Stamp>,
+    /// What the folders then took in memory.
+    bare_bytes: u64,
 }
 
 /// An entry's inode and mode, and a file's size and time.
@@ -86,7 +88,29 @@ impl Inputs {
         }
         self.laid_out = entries().collect();
         self.laid_out.values_mut().flat_map(|it| &mut it.2).for_each(|it| it.1 = INPUT_TIME);
+        self.bare_bytes = self.used_bytes()?;
         Ok(self.date_all()?)
+    }
+
+    /// The size of each entry that the task has added, and by how much each input has grown.
+    pub fn additions(&self) -> impl Iterator<Item = u64> {
+        let bytes = |it: &Stamp| it.2.map_or(0, |(bytes, _)| bytes);
+        entries().filter_map(move |(path, now)| match self.laid_out.get(&path) {
+            Some(then) => bytes(&now).checked_sub(bytes(then)).filter(|&it| it > 0),
+            None => Some(bytes(&now)),
+        })
+    }
+
+    pub fn added_bytes_in_memory(&self) -> io::Result<u64> {
+        Ok(self.used_bytes()?.saturating_sub(self.bare_bytes))
+    }
+
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.newest_first
+            .iter()
+            .flat_map(|_| FOLDERS.map(Path::new))
+            .map(namespaces::used_bytes)
+            .sum()
     }
 
     /// Removes what a try has put beside the inputs. Tells whether they are then as they were laid out.

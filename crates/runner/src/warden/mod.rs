@@ -19,6 +19,7 @@ mod openings;
 mod output;
 mod outsiders;
 mod places;
+mod processors;
 mod program;
 mod progress;
 mod read_only;
@@ -26,6 +27,7 @@ mod room;
 mod sandbox;
 mod semaphores;
 mod sentry;
+mod settings;
 mod shared;
 mod size;
 mod stdout;
@@ -50,6 +52,7 @@ use self::log::Log;
 use self::openings::Held;
 use self::outsiders::Outsiders;
 use self::places::{Places, Survey};
+use self::processors::Processors;
 pub use self::program::find as find_program;
 use self::progress::Progress;
 use self::read_only::ReadOnly;
@@ -126,6 +129,8 @@ struct Warden {
     sandbox: Sandbox,
     shared: SharedFolders,
     size: Size,
+    /// The machine's own `/proc/stat`, which `size` covers.
+    counts: Option<File>,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
     own_filter: LazyCell<Option<seccompiler::BpfProgram>>,
@@ -173,6 +178,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         sandbox: Sandbox::default(),
         shared: SharedFolders::default(),
         size: Size::default(),
+        counts: None,
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
         own_filter: LazyCell::new(anchor::filter),
@@ -262,6 +268,7 @@ impl Warden {
                 self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
             }
             self.keeper = Some(keeper::stand_by(self.folder.has_mounts())?);
+            self.counts = File::open(order.machine.join("proc/stat")).ok();
             self.doubt = find_doubt(self.folder.has_mounts(), &order.machine);
         }
         let Some(access) = order.access.as_ref().filter(|_| self.folder.has_mounts()) else {
@@ -421,6 +428,8 @@ impl Warden {
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
         let _anchor = is_command.then(|| anchor::open(order)).transpose()?;
+        let choose = || Processors::choose(order.limits.processors, self.counts.as_ref());
+        let processors = is_command.then(choose).and_then(Result::ok);
 
         // An opening keeps the flags and locks that a task puts on it.
         let null = File::open("/dev/null")?;
@@ -430,6 +439,7 @@ impl Warden {
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
             ruleset,
+            processors: processors.as_ref().map(Processors::set),
             memory_bytes: order.limits.memory_bytes,
             own_filter: match order.program {
                 Program::Command { .. } => self.own_filter.as_deref(),
@@ -479,6 +489,7 @@ impl Warden {
             stdout,
             listener,
             places,
+            processors,
             folder: &self.folder,
             inputs: &self.inputs,
             kills: &self.kills,

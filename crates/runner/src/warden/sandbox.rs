@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use landlock::{
     ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset,
@@ -15,6 +16,7 @@ use landlock::{
 };
 
 use super::lookups::Lookups;
+use super::settings::{self, Settings};
 use super::shared::SharedFolders;
 use super::{calls, folder};
 use crate::protocol::{Access, DATA, INPUTS, MADE, OWN_EXECUTABLE};
@@ -24,7 +26,7 @@ const LEAST_ABI: ABI = ABI::V3;
 /// Adds device ioctls, and signals and Unix connections to processes outside the task.
 const WANTED_ABI: ABI = ABI::V9;
 
-/// Installed programs, and what loaders and language runtimes read on starting.
+/// Installed programs, and what runtimes read of the machine.
 const SYSTEM: &[&str] = &[
     "/usr",
     "/bin",
@@ -32,12 +34,6 @@ const SYSTEM: &[&str] = &[
     "/lib",
     "/lib64",
     "/nix/store",
-    "/etc/group",
-    "/etc/mime.types",
-    "/etc/nsswitch.conf",
-    "/etc/os-release",
-    "/etc/passwd",
-    "/etc/ssl/openssl.cnf",
     "/dev/random",
     "/dev/urandom",
     "/dev/zero",
@@ -48,20 +44,13 @@ const SYSTEM: &[&str] = &[
     "/sys/devices/system/cpu",
 ];
 
-/// The entries of /etc that runtimes read, by the start of their names. The rest can hold secrets.
-const RUNTIME_SETTINGS: &[&str] = &[
-    "alternatives",
-    "crypto-policies",
-    "fonts",
-    "java",
-    "ld.so.cache",
-    "localtime",
-    "perl",
-    "python",
-];
+/// The settings whose change voids a checkpoint, by the start of their names. A machine may change
+/// others at every start.
+const RUNTIME_SETTINGS: &[&str] =
+    &["alternatives", "crypto-policies", "fonts", "java", "ld.so.cache", "perl", "python"];
 
-/// Settings of other programs, which lie among the installed ones. An operator can open them.
-const SYSTEM_PRIVATE: &str = "/usr/local/etc";
+/// The search for secrets among the settings counts for this many times as long as it took.
+const SEARCH_SHARE: u32 = 200;
 
 /// Each takes two descriptors, and keeps a program that was replaced on the disk.
 const MOST_KEPT: usize = 8;
@@ -82,6 +71,8 @@ pub struct Sandbox {
 struct Kept {
     grants: Grants,
     lookups: Lookups,
+    /// A new secret, or a change of mode, shows in no lookup.
+    expires: Option<Instant>,
     ruleset: OwnedFd,
     granted: Granted,
 }
@@ -138,13 +129,24 @@ impl Sandbox {
         let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
         let known = self.kept.iter().position(|it| it.grants == grants);
         let mut known = known.map(|at| self.kept.remove(at));
-        let current = match known.take_if(|it| it.lookups.still_hold()) {
+        let began = Instant::now();
+        let is_fresh =
+            |it: &mut Kept| it.expires.is_none_or(|at| began < at) && it.lookups.still_hold();
+        let current = match known.take_if(is_fresh) {
             Some(known) => known,
             None => {
                 let (mut lookups, mut granted) = (Lookups::begin(), Granted::default());
-                let ruleset =
-                    build_ruleset(&grants, &mut lookups, &mut granted).map_err(io::Error::other)?;
-                Kept { grants, lookups, ruleset, granted }
+                // The built-in programs have none.
+                let settings = (program != Path::new(OWN_EXECUTABLE)).then(Settings::find);
+                let expires = settings.as_ref().map(|_| began + began.elapsed() * SEARCH_SHARE);
+                let ruleset = build_ruleset(
+                    &grants,
+                    settings.unwrap_or_default(),
+                    &mut lookups,
+                    &mut granted,
+                )
+                .map_err(io::Error::other)?;
+                Kept { grants, lookups, expires, ruleset, granted }
             }
         };
         self.kept.insert(0, current);
@@ -165,6 +167,7 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
 
 fn build_ruleset(
     Grants { program, access, shared }: &Grants,
+    settings: Settings,
     lookups: &mut Lookups,
     granted: &mut Granted,
 ) -> Result<OwnedFd, Failure> {
@@ -191,8 +194,14 @@ fn build_ruleset(
     }
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
-    for path in readable(access, lookups) {
-        granted.note(&path);
+    // Programs list a folder of settings even if it holds a secret.
+    for folder in &settings.folders {
+        allow(folder, AccessFs::ReadDir.into())?;
+    }
+    for path in readable(access, settings, lookups) {
+        if !settings::is_state(&path) {
+            granted.note(&path);
+        }
         allow(&path, read)?;
     }
     let named = access.writable.iter().map(PathBuf::as_path).chain([Path::new("/dev/null")]);
@@ -206,41 +215,36 @@ fn build_ruleset(
 
 /// Whether a task may read what lies at this path, which has no links before its last part.
 pub fn can_read(path: &Path, access: Option<&Access>) -> bool {
-    let open = access.map(|access| readable(access, &mut Lookups::begin()));
+    let open = access.map(|access| readable(access, Settings::find(), &mut Lookups::begin()));
     open.is_none_or(|open| open.iter().any(|open| path.starts_with(open)))
 }
 
-fn readable(access: &Access, lookups: &mut Lookups) -> Vec<PathBuf> {
+fn readable(access: &Access, settings: Settings, lookups: &mut Lookups) -> Vec<PathBuf> {
     let private = Vec::from_iter(access.private.iter().filter_map(|it| lookups.resolve(it)));
     let mut open = Vec::new();
     for path in &access.readable {
         open.extend(without(path, &private, lookups));
     }
-    open.extend(system(private, lookups));
+    open.extend(system(private, settings, lookups));
     open
 }
 
 /// What every task can read that an update can change. In Nix's store, a path names its contents.
 pub fn installed_files() -> Vec<PathBuf> {
-    let mut all = system(Vec::new(), &mut Lookups::begin());
-    all.retain(|path| !["/dev", "/proc", "/sys", "/nix"].iter().any(|it| path.starts_with(it)));
+    let mut all = system(Vec::new(), Settings::find(), &mut Lookups::begin());
+    all.retain(|path| match path.strip_prefix("/etc") {
+        Ok(name) => RUNTIME_SETTINGS.iter().any(|it| name.to_string_lossy().starts_with(it)),
+        Err(_) => !["/dev", "/proc", "/sys", "/nix", "/var"].iter().any(|it| path.starts_with(it)),
+    });
     all.sort();
     all.dedup_by(|inner, outer| inner.starts_with(outer));
     all
 }
 
-fn system(mut private: Vec<PathBuf>, lookups: &mut Lookups) -> Vec<PathBuf> {
-    let mut open = Vec::new();
-    private.extend(lookups.resolve(Path::new(SYSTEM_PRIVATE)));
-    let for_runtime = |path: &PathBuf| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        RUNTIME_SETTINGS.iter().any(|start| name.starts_with(start))
-    };
-    let settings = lookups.list(Path::new("/etc")).into_iter().filter(for_runtime);
-    for path in SYSTEM.iter().map(PathBuf::from).chain(settings) {
-        open.extend(without(&path, &private, lookups));
-    }
-    open
+fn system(mut private: Vec<PathBuf>, settings: Settings, lookups: &mut Lookups) -> Vec<PathBuf> {
+    private.extend(settings.closed);
+    let all = SYSTEM.iter().map(PathBuf::from).chain(settings.folders);
+    all.flat_map(|path| without(&path, &private, lookups)).collect()
 }
 
 /// Paths that cover all of `path` but the private ones. Landlock can only allow, so a folder that

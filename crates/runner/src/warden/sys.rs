@@ -34,6 +34,7 @@ pub struct Launch<'a> {
     pub stdout: BorrowedFd<'a>,
     pub stderr: BorrowedFd<'a>,
     pub ruleset: Option<BorrowedFd<'a>>,
+    pub processors: Option<thread::CpuSet>,
     pub memory_bytes: u64,
     /// A filter that the warden itself cannot be under.
     pub own_filter: Option<BpfProgramRef<'a>>,
@@ -361,6 +362,8 @@ impl Launch<'_> {
         rustix::stdio::dup2_stdin(self.stdin)?;
         rustix::stdio::dup2_stdout(self.stdout)?;
         rustix::stdio::dup2_stderr(self.stderr)?;
+        // A container may not allow it.
+        let _ = self.processors.map(|it| thread::sched_setaffinity(None, &it));
         // Linux does not enforce this limit, but `sort` and others size their buffers by it.
         let hint = Some(self.memory_bytes);
         let _ = process::setrlimit(Resource::Rss, Rlimit { current: hint, maximum: hint });

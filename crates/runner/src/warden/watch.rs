@@ -21,6 +21,7 @@ use super::listener::Listener;
 use super::log::Log;
 use super::outsiders::{Outsiders, PAUSED};
 use super::places::Places;
+use super::processors::Processors;
 use super::progress::Progress;
 use super::read_only::ReadOnly;
 use super::sandbox::Granted;
@@ -60,6 +61,8 @@ pub struct Watch<'a, 'o> {
     /// Where the task's calls arrive, if they are held up.
     pub listener: Option<Listener>,
     pub places: Places<'a>,
+    /// `None` for the synthetic program.
+    pub processors: Option<Processors<'a>>,
     pub folder: &'a Folder,
     pub inputs: &'a Inputs,
     pub kills: &'a Kills,
@@ -109,7 +112,7 @@ impl Watch<'_, '_> {
         self.places.check_refusals(self.log, self.listener.is_some())?;
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
-        self.check_memory(self.shared.used_bytes()?)?;
+        self.check_memory(self.shared_bytes()?)?;
         // A lone process that ended well was not killed, which spares the costly count of kills.
         let is_whole =
             || !self.places.has_disk() && status.success() && family::was_alone(self.leader);
@@ -245,6 +248,7 @@ impl Watch<'_, '_> {
             when_due(started, &mut machine_at, || {
                 let family = family::descendants()?;
                 self.check_outsiders(&family)?;
+                self.processors.iter_mut().for_each(|it| it.spread(&family));
                 self.give_up_if_paused(self.keeper.is_some_and(Keeper::has_told_of_pause))?;
                 self.check_machine(&family).map(|()| PATROL_GAP)
             })?;
@@ -365,8 +369,7 @@ impl Watch<'_, '_> {
         let family = family::descendants()?;
         family::reap_orphans(&family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
-        let (file_bytes, shared_bytes) =
-            (self.folder.bytes_in_memory()?, self.shared.used_bytes()?);
+        let (file_bytes, shared_bytes) = (self.folder.bytes_in_memory()?, self.shared_bytes()?);
         let measure = |written_bytes, input_bytes| {
             let files = memory::Files { written_bytes, input_bytes };
             memory::used_bytes(&family, files, self.limits.memory_bytes)
@@ -381,6 +384,11 @@ impl Watch<'_, '_> {
         }
         self.check_memory(used_bytes)?;
         Ok(self.memory_gap(used_bytes, file_bytes))
+    }
+
+    /// Its files that are in memory even if it runs on the disk.
+    fn shared_bytes(&self) -> io::Result<u64> {
+        Ok(self.shared.used_bytes()? + self.inputs.added_bytes_in_memory()?)
     }
 
     fn check_memory(&self, used_bytes: u64) -> Result<(), Fault> {
@@ -400,7 +408,9 @@ impl Watch<'_, '_> {
         let unnamed = open::unnamed(family, self.folder.root().as_os_str().as_encoded_bytes());
         let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
         let most = self.limits.output_bytes;
-        let is_exceeded = folder::exceeds(most, unnamed.map(|file| file.len()).chain(printed))?;
+        let added = self.limits.patrol.then(|| self.inputs.additions()).into_iter().flatten();
+        let others = unnamed.map(|file| file.len()).chain(printed).chain(added);
+        let is_exceeded = folder::exceeds(most, others)?;
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 

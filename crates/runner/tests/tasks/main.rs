@@ -10,6 +10,7 @@ mod job;
 mod known_issues;
 mod limits;
 mod mounts;
+mod names;
 mod ordinary;
 mod outputs;
 mod pauses;
@@ -17,6 +18,7 @@ mod refusals;
 mod reuse;
 mod rig;
 mod sandbox;
+mod sizes;
 mod synthetic;
 mod views;
 mod watching;
@@ -83,6 +85,7 @@ fn intercept() -> Option<ExitCode> {
             "system-update" => checkpoints::system_update().await,
             "no-unshare" => doubts::no_unshare(&rig).await,
             "root" => commands::under_root().await,
+            "settings" => sandbox::settings().await,
             "quiet" => reuse::quiet(&folder).await,
             "masked" => views::masked(&folder).await,
             "unwatched" => outputs::unwatched(&rig).await,
@@ -119,11 +122,11 @@ fn main() -> ExitCode {
         ],
         commands: [
             an_archive_of_another_user_can_be_unpacked_under_root,
-            output_that_a_change_of_folder_has_lost_without_a_trace_fails_the_run,
+            a_scratch_file_may_be_named_after_the_output,
             the_output_and_the_checkpoints_are_out_of_the_programs_way,
             the_path_of_the_output_can_be_joined_and_cut_at_its_first_dot,
-            a_run_that_leaves_its_output_elsewhere_fails,
-            an_output_that_holds_its_path_is_the_same_on_every_node_and_release,
+            output_arrives_from_every_folder_and_process,
+            an_output_that_holds_its_path_is_the_same_on_every_node,
             a_variable_of_the_script_is_no_placeholder,
             a_placeholder_that_would_stay_as_text_fails_the_task,
             words_are_filled_in_without_a_shell,
@@ -211,6 +214,16 @@ fn main() -> ExitCode {
             no_warden_keeps_a_disk_that_was_unmounted,
             a_run_whose_readable_folder_is_replaced_gives_no_result,
         ],
+        names: [
+            an_input_has_its_own_name_beside_its_companions,
+            inputs_whose_names_collide_stay_apart,
+            what_a_reader_writes_beside_its_input_is_thrown_away,
+            a_second_try_finds_the_inputs_as_the_first_did,
+            files_beside_inputs_count_as_scratch_files,
+            the_output_has_the_extension_that_the_command_gives_it,
+            a_side_file_that_would_be_dropped_fails_the_run,
+            a_bundle_has_one_path_wherever_it_lies,
+        ],
         ordinary: [
             programs_give_what_they_do_by_hand_or_no_sure_result_however_they_are_disturbed,
         ],
@@ -266,8 +279,16 @@ fn main() -> ExitCode {
             the_environment_is_clean,
             a_replaced_script_stays_readable,
             a_replaced_file_of_a_readable_folder_stays_readable,
-            the_settings_of_other_programs_are_closed_until_they_are_named,
+            settings_are_open_as_far_as_every_user_may_read_them,
             a_kernel_without_landlock_is_refused,
+        ],
+        sizes: [
+            threads_follow_the_cores_on_every_node,
+            the_machine_seems_to_be_the_size_of_the_share,
+            a_task_may_run_on_as_many_processors_as_it_has_cores,
+            a_task_leaves_a_busy_processor_for_an_idle_one,
+            a_kind_can_ask_for_more_threads,
+            a_buffer_that_is_sized_by_the_machine_fits_the_memory_limit,
         ],
         synthetic: [
             the_output_is_the_answer,

@@ -1,5 +1,7 @@
 //! Programs that size themselves by the machine.
 
+use std::os::unix::fs::FileExt;
+
 use corvid_protocol::fleet::{Kind, Limits};
 
 use crate::job::job;
@@ -15,7 +17,10 @@ pub async fn threads_follow_the_cores_on_every_node() {
     let program = bash("nproc; echo $RAYON_NUM_THREADS $SOURCE_DATE_EPOCH");
     for rig in every_layout() {
         for cores in [1, 67] {
-            assert_eq!(printed(&rig, &program, cores).await, format!("{cores}\n{cores} 946684800\n"));
+            assert_eq!(
+                printed(&rig, &program, cores).await,
+                format!("{cores}\n{cores} 946684800\n")
+            );
         }
     }
 }
@@ -46,18 +51,18 @@ pub async fn a_task_leaves_a_busy_processor_for_an_idle_one() {
     let rig = Rig::with(|root, settings| {
         std::fs::create_dir(root.join("proc")).unwrap();
         settings.machine = root.into();
-        settings.readable.push(root.into());
     });
-    let (stat, draft) = (rig.path("proc/stat"), rig.path("draft"));
+    let stat = std::fs::File::create(rig.path("proc/stat")).unwrap();
     for idle in (0..rustix::thread::CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).take(2) {
-        let waits = format!("until grep -q 'allowed_list:.{idle}$' /proc/self/status; do sleep 0.05; done");
+        let waits =
+            format!("until grep -q 'allowed_list:.{idle}$' /proc/self/status; do sleep 0.05; done");
         let limits = Limits { time: Some(60_000), ..Limits::default() };
         let program = Kind { limits, ..bash(&format!("{waits}; echo moved")) };
         let counts = async {
             for tick in 0.. {
-                let line = |it| format!("cpu{it} 0 0 0 {} 0\n", if it == idle { tick * 100 } else { 0 });
-                std::fs::write(&draft, String::from_iter((0..1024).map(line))).unwrap();
-                std::fs::copy(&draft, &stat).unwrap();
+                let line =
+                    |it| format!("cpu{it} 0 0 0 {} 0\n", if it == idle { tick * 100 } else { 0 });
+                stat.write_all_at(String::from_iter((0..1024).map(line)).as_bytes(), 0).unwrap();
                 tokio::time::sleep(std::time::Duration::from_millis(100)).await;
             }
         };
@@ -70,7 +75,8 @@ pub async fn a_task_leaves_a_busy_processor_for_an_idle_one() {
 }
 
 pub async fn a_kind_can_ask_for_more_threads() {
-    let mut program = bash("nproc; getconf _NPROCESSORS_ONLN; echo $SOURCE_DATE_EPOCH $NODE_OPTIONS");
+    let mut program =
+        bash("nproc; getconf _NPROCESSORS_ONLN; echo $SOURCE_DATE_EPOCH $NODE_OPTIONS");
     let stated = [("OMP_NUM_THREADS", "2"), ("SOURCE_DATE_EPOCH", "5"), ("NODE_OPTIONS", "own")];
     program.environment.extend(stated.map(|(key, value)| (key.into(), value.into())));
     assert_eq!(printed(&Rig::new(), &program, 1).await, "2\n2\n5 own\n");

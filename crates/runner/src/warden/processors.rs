@@ -1,0 +1,81 @@
+//! Keeps a task to as many processors as it has cores, since most runtimes count those that they may use.
+//!
+//! The kernel can then no longer move it to an idle one, so the warden does.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek};
+use std::time::{Duration, Instant};
+
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use super::family::Process;
+
+/// A tick of `/proc/stat`.
+const TICK: Duration = Duration::from_millis(10);
+const LEAST_GAP: Duration = Duration::from_millis(500);
+
+pub struct Processors<'a> {
+    /// The machine's `/proc/stat`.
+    counts: Option<&'a File>,
+    own: Vec<usize>,
+    /// The rest of the node's.
+    others: Vec<usize>,
+    looked: (Instant, BTreeMap<usize, u64>),
+}
+
+impl<'a> Processors<'a> {
+    /// Begins with the one on which the kernel has woken the warden, which is idle if any is.
+    pub fn choose(count: u32, counts: Option<&'a File>) -> io::Result<Self> {
+        let (allowed, here) = (sched_getaffinity(None)?, sched_getcpu());
+        let all = (here..CpuSet::MAX_CPU).chain(0..here);
+        let mut own = Vec::from_iter(all.filter(|&it| allowed.is_set(it)));
+        let others = own.split_off(own.len().min(count as usize));
+        Ok(Self { counts, own, others, looked: (Instant::now(), BTreeMap::new()) })
+    }
+
+    pub fn set(&self) -> CpuSet {
+        let mut set = CpuSet::new();
+        self.own.iter().for_each(|&it| set.set(it));
+        set
+    }
+
+    /// Trades the task's busiest processor for one that has mostly been idle. The count stays the same.
+    pub fn spread(&mut self, family: &[Process]) {
+        let passed = self.looked.0.elapsed();
+        if passed < LEAST_GAP {
+            return;
+        }
+        let before =
+            std::mem::replace(&mut self.looked, (Instant::now(), idle_ticks(self.counts))).1;
+        let idle_percent = |it: &usize| {
+            let ticks = self.looked.1.get(it)?.saturating_sub(*before.get(it)?);
+            Some(u128::from(ticks) * TICK.as_nanos() * 100 / passed.as_nanos())
+        };
+        // Left to chance, or two tasks that share a processor would move together.
+        let draw = passed.as_micros() as usize;
+        let mut idle =
+            Vec::from_iter(self.others.iter_mut().filter(|it| idle_percent(it) > Some(50)));
+        let busy = self.own.iter_mut().find(|it| idle_percent(it).is_some_and(|it| it < 5));
+        let place = draw % (idle.len() + 1);
+        let (Some(busy), Some(idle)) = (busy, idle.get_mut(place)) else { return };
+        std::mem::swap(busy, *idle);
+        let (set, folders) = (self.set(), family.iter().map(|it| it.folder().join("task")));
+        for thread in folders.flat_map(fs::read_dir).flatten().flatten() {
+            let id = thread.file_name().to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
+            // It may have ended.
+            _ = id.map(|id| sched_setaffinity(Some(id), &set));
+        }
+    }
+}
+
+fn idle_ticks(counts: Option<&File>) -> BTreeMap<usize, u64> {
+    let mut text = String::new();
+    _ = counts.map(|mut file| file.rewind().and_then(|()| file.read_to_string(&mut text)));
+    let count = |line: &str| {
+        let mut words = line.strip_prefix("cpu")?.split(' ');
+        Some((words.next()?.parse().ok()?, words.nth(3)?.parse().ok()?))
+    };
+    text.lines().filter_map(count).collect()
+}
