@@ -9,12 +9,13 @@
 //! the old files changes it. So does `chmod`. A clean stop therefore adds a digest of when each of the
 //! heap's files was last written, which `chmod` keeps, and which no file that was copied too early has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use corvid_protocol::ids::PackId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::directory::{self, FORMAT, TALLY};
@@ -58,7 +59,7 @@ pub enum Handling {
     Untouched,
     /// Its packs are as a clean stop left them, but may have been written again, and not synced.
     Touched,
-    /// It may be a copy of another, and has not been [adopted](Tally::adopt).
+    /// It may be a copy of another, and has not been [adopted](Tally::adopt_without).
     Copied,
 }
 
@@ -78,13 +79,22 @@ pub fn handling(dir: &Path, heap: &BTreeMap<u64, Stat>) -> Handling {
     let is_touched = own.changed > own.written
         || noted(WRITTEN_OFFSET).is_some_and(|it| rewritten.saturating_sub(it) > TIME_STEP_S)
         || heap.values().any(|it| it.changed > it.written.max(own.changed));
-    if is_reborn || is_touched && noted(DIGEST_OFFSET) != Some(digest(heap)) {
+    let was_closed = noted(DIGEST_OFFSET).is_some_and(|it| it != 0);
+    if is_reborn || (is_touched || was_closed) && noted(DIGEST_OFFSET) != Some(digest(heap)) {
         Handling::Copied
     } else if is_touched {
         Handling::Touched
     } else {
         Handling::Untouched
     }
+}
+
+/// The heap's files that were written well after the count: by a transfer that a crash has cut, or by a restore
+/// that left no other sign.
+pub fn written_later(dir: &Path, heap: &BTreeMap<u64, Stat>) -> BTreeSet<u64> {
+    let own = directory::small_file(dir, TALLY).metadata().map_or(i64::MAX, |it| it.mtime());
+    let is_later = |file: &Stat| file.written.0 > own.saturating_add_unsigned(TIME_STEP_S);
+    heap.iter().filter(|(_, file)| is_later(file)).map(|(&number, _)| number).collect()
 }
 
 /// Whether the count has not been written since its file was made, as in a copy with or without its times.
@@ -102,6 +112,8 @@ pub struct Tally {
     is_synced: bool,
     birth: [u8; 16],
     is_copy: bool,
+    /// The packs that keep it one.
+    flawed: BTreeSet<PackId>,
 }
 
 impl Tally {
@@ -115,20 +127,22 @@ impl Tally {
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
         let birth = birth(&file.metadata().at(&path)?);
-        let mut tally = Self { path, file, commits, is_synced: false, birth, is_copy };
+        let flawed = BTreeSet::new();
+        let mut tally = Self { path, file, commits, is_synced: false, birth, is_copy, flawed };
         tally.write_all(0)?;
         tally.sync()?;
         Ok(tally)
     }
 
-    /// Ends a store's being a copy.
-    pub fn adopt(&mut self) -> Result<()> {
-        if self.is_copy { self.write(self.commits) } else { Ok(()) }
+    /// Ends a store's being a copy, as soon as these packs are gone. Until then each start must find them.
+    pub fn adopt_without(&mut self, flawed: &[PackId]) -> Result<()> {
+        self.flawed.extend(flawed);
+        self.write(self.commits, |_| false)
     }
 
-    /// This adopts the store too, since a node that commits has been told what its start found.
-    pub fn write(&mut self, commits: u64) -> Result<()> {
-        (self.commits, self.is_copy) = (commits, false);
+    pub fn write(&mut self, commits: u64, is_gone: impl Fn(&PackId) -> bool) -> Result<()> {
+        self.flawed.retain(|pack| !is_gone(pack));
+        (self.commits, self.is_copy) = (commits, !self.flawed.is_empty());
         self.write_all(0)
     }
 
