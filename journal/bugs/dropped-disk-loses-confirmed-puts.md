@@ -11,7 +11,5 @@ It takes any disk that is mounted there, also an empty one.
 
 **Wrong guess.** At first clients waited for the next start, as after any failed commit. The script's puts then hung.
 
-**Cost.** If the disk never returns, the node does nothing until it gets another or is restarted.
-
-**Limits.** A new process knows no earlier mount, which is [the late mount](late-mount-loses-confirmed-puts.md).
-A mount point is told by its device, so a bind mount within one file system is not seen as one (read).
+A mount point was told only by its device, so a bind mount within one file system still hid 10 of 11 puts. And a node whose disk never returned did nothing.
+[A spare store](../decisions/a-spare-store.md) ended both.

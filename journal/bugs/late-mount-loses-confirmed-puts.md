@@ -10,8 +10,4 @@ A tester that is a model found it on real nodes. Nine puts and a plan were gone 
 
 **Cost.** Two `stat` calls for each commit.
 
-What the node confirmed *before* the mount stays in the hidden folder. An empty mount point is just what a node finds after a wipe, so to the fleet the mount is the restore of an old disk.
-`known_issue_a_late_mount_hides_no_put` in crates/corvid/tests/mounts.rs is expected to fail.
-
-**Tried and undone.** In f27bca62 a node noted its data disk's mount point in `keys/`, and a new process waited for that mount. A test of what this should leave open did not behave as predicted, and that was not traced.
-The rule also kept a node with a dead disk from starting, which the manual allows.
+What the node confirmed *before* the mount stayed in the hidden folder, until it got [a spare store](../decisions/a-spare-store.md).

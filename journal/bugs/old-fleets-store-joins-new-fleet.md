@@ -10,4 +10,5 @@ A tester that is a model found it on real nodes.
 
 **Test.** `a_node_refuses_the_store_of_an_earlier_fleet_of_the_same_name` in crates/corvid/tests/planner/charters.rs failed before the fix.
 
-**Open.** A store that has never seen a signed file holds nothing of its authority, so it is the same in either fleet. New stores could note it, which was not built. `it_refuses_such_a_store_that_never_had_a_signed_file_too` is expected to fail.
+From disk format 1.8, a store notes the fingerprint of its authority at its first start, which covers unsigned fleets too. `it_refuses_such_a_store_that_never_had_a_signed_file_too` failed before.
+An unsigned store of an earlier release has nothing to tell by, and belongs to the fleet in which it is first upgraded.

@@ -7,7 +7,6 @@ Developers that are models read these in the code, as what their fixes leave ove
 - [In a fleet of over 128 nodes, two datasets of one name are not flagged while the keepers of one meet no node that ferries.](large-fleet-misses-stranded-clash.md)
 - [`why` can call a dataset released although no release covers its copy.](release-misses-data-on-far-rovers.md)
 - [A flagged task waits for another host whose disk has no room for its inputs.](only-able-node-never-runs-again.md)
-- [After a restore in place that keeps no times and skips equal files, a hollow copy counts until the scrub reads it.](power-cut-reads-whole-store.md)
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.
 

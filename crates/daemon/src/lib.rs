@@ -23,6 +23,7 @@ mod jobs;
 mod lull;
 pub mod mail;
 mod mount;
+mod opening;
 mod panics;
 pub mod places;
 mod process;

@@ -37,24 +37,28 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     if pause > LONGEST_PAUSE {
         tracing::warn!(?pause, "waiting for mission_epoch, which is ahead of the wall clock");
     }
-    let mut mount = Mount::default();
+    let mut mount = Mount::recall(&setup);
     loop {
         let sleep = async {
             tokio::time::sleep(pause).await;
             wait_for_disk(&mount, &api).await;
         };
-        if (!pause.is_zero()).then(|| signals.wait_for(sleep, || setup.refresh())) == Some(None) {
+        if signals.wait_for(sleep, || setup.refresh()).is_none() {
             return Ok(());
         }
         let began = Instant::now();
-        match start::run(&mut setup, policy(), &api, &mut signals, &mut mount) {
+        let outcome = start::run(&mut setup, policy(), &api, &mut signals, &mut mount);
+        mount.leave();
+        match outcome {
             Err(Error::Store(error)) if error.may_pass() && !signals.stopping => {
                 pause = if began.elapsed() > LONGEST_PAUSE { Duration::ZERO } else { pause * 2 };
                 pause = pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
                 tracing::error!(%error, ?pause, "the store failed; starting again from the disk");
             }
             Ok(Some(next)) => {
-                tracing::info!("starting again, on a newer fleet file or program");
+                tracing::info!(
+                    "starting again, on a newer fleet file or program, or on the data disk"
+                );
                 (setup, pause) = (next, Duration::ZERO);
             }
             outcome => return outcome.map(drop),
@@ -62,19 +66,13 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     }
 }
 
-/// That may take for ever, so clients are not kept waiting.
+/// That may take long, so clients are not kept waiting.
 async fn wait_for_disk(mount: &Mount, api: &TcpListener) {
-    if mount.is_bare() {
-        tracing::error!("waiting for the data disk to be mounted; a restart goes on without it");
-    }
-    let is_back = async {
-        while mount.is_bare() {
-            tokio::time::sleep(SHORTEST_PAUSE).await;
-        }
-    };
+    let Some(point) = mount.missing() else { return };
+    tracing::error!(mount = %point.display(), "waiting for the data disk to be mounted");
     tokio::select! {
         biased;
-        () = is_back => {}
+        () = mount.wait() => {}
         _ = refuse_all(api, "the node's data disk is not mounted") => {}
     }
 }

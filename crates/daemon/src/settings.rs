@@ -14,6 +14,8 @@ use crate::mail::settings::Mail;
 
 pub const FILE_NAME: &str = "node.toml";
 pub const DEFAULT_API_PORT: u16 = 7420;
+/// The tasks' folder, in the data folder.
+pub(crate) const WORK: &str = "work";
 const MAX_THREADS: usize = 64;
 
 /// In a file, each path is relative to that file. [`Settings::load`] makes them absolute.
@@ -205,7 +207,7 @@ impl Settings {
     }
 
     pub(crate) fn work_folder(&self) -> PathBuf {
-        self.data.join("work")
+        self.data.join(WORK)
     }
 
     pub fn time_scale(&self) -> f64 {

@@ -8,19 +8,16 @@ use std::{io, thread};
 
 use corvid_core::Node;
 use corvid_core::ids::StartId;
-use corvid_core::io::{Boot, Event, Write};
-use corvid_core::migrate::stored_charters;
+use corvid_core::io::{Boot, Event};
 use corvid_core::pack::SharedManifest;
 use corvid_core::policy::Policy;
 use corvid_core::record::Record;
-use corvid_formats::Source;
 use corvid_link::Links;
 use corvid_runner::Runner;
-use corvid_store::{Committer, Damage, Opened, Store, Usage};
+use corvid_store::{Committer, Damage, Opened, Usage};
 use tokio::runtime::Runtime;
 use tokio::sync::broadcast;
 
-use crate::charter::Charter;
 use crate::clock::{self, Clock};
 use crate::counters::Counters;
 use crate::engine::Engine;
@@ -37,7 +34,7 @@ use crate::setup::Setup;
 use crate::succession::{self, Succession};
 use crate::syncing::Syncing;
 use crate::writer::Writer;
-use crate::{allocator, panics, retirement, revocations, scrub, session, syncing};
+use crate::{allocator, opening, panics, retirement, revocations, scrub, session, syncing};
 
 const DEFAULT_THREADS: usize = 2;
 /// Threads for large reads and writes. They exist only while there is such work, and are few
@@ -56,10 +53,11 @@ pub fn run(
     mount: &mut Mount,
 ) -> Result<Option<Setup>, Error> {
     let (to_engine, inputs) = mpsc::channel();
-    mount.require(&setup.settings.data)?;
-    let (handle, committer, records) = open(setup, to_engine)?;
-    // The disk may have come or gone meanwhile.
-    mount.require(&setup.settings.data)?;
+    setup.settings.data = mount.choose()?;
+    let folder = setup.settings.data.clone();
+    let (opened, lacks_room) = opening::open(setup, mount.spare(), &to_engine)?;
+    let (handle, committer, records) = share(setup, opened, to_engine)?;
+    mount.enter(&folder)?;
     sync_keys_and_settings(&setup.settings);
     // Only with the store's lock, or a second process would send the clients astray.
     if let Some(path) = &setup.settings.api.address_file {
@@ -107,11 +105,21 @@ pub fn run(
     let served = loop {
         let succession =
             Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions.clone());
+        let (same, mut store_moves) = (setup.clone(), false);
+        let next_store = async {
+            if lacks_room {
+                opening::await_room(&handle).await
+            } else {
+                mount.await_return(&folder).await
+            }
+            store_moves = true;
+        };
         let ended = async {
             tokio::select! {
                 _ = &mut written => Ok(None),
                 served = &mut serving => served.unwrap_or_else(|panic| Err(panic.into())).map(|()| None),
                 Ok(next) = succession.next() => Ok(Some(next)),
+                () = next_store => Ok(Some(same)),
             }
         };
         let served = signals.wait_for(ended, || {
@@ -120,6 +128,7 @@ pub fn run(
             roster.revoke(setup.links.roster.revoked.entries().map(String::from));
         });
         match served {
+            served if store_moves => break served,
             Some(Ok(Some(next))) if setup.differs_only_in_kinds(&next) => *setup = next,
             served => break served,
         }
@@ -189,22 +198,12 @@ fn serve(
     Ok(runtime.spawn(crate::api::serve(listener, handle.clone())))
 }
 
-fn open(
+fn share(
     setup: &Setup,
+    Opened { store, mut committer, mut records, damage, salvaged }: Opened,
     inputs: mpsc::Sender<Input>,
 ) -> Result<(Handle, Committer, Vec<Record>), Error> {
     let settings = &setup.settings;
-    let engine = inputs.clone();
-    let options = corvid_store::Options {
-        owner: setup.store_owner(),
-        reserve_bytes: setup.reserve_bytes(),
-        log_bytes: setup.log_bytes(),
-        on_rot: Box::new(move |pack| drop(engine.send(Input::Rotten(pack)))),
-    };
-    let Opened { store, mut committer, mut records, damage, salvaged } =
-        corvid_store::open(&settings.data, options)?;
-    check_fleet(setup, &records)?;
-    keep_number(setup, &store, &records)?;
     for damage in &damage {
         tracing::error!(data = %settings.data.display(), %damage, "the store is damaged");
     }
@@ -242,31 +241,6 @@ fn open(
     };
     shared.clock.set_drift(setup.clock_fault.drift_ppm);
     Ok((Handle(Arc::new(shared)), committer, records))
-}
-
-/// Two fleets can share all their names, and the other's results and orders would spread through this one.
-fn check_fleet(setup: &Setup, records: &[Record]) -> Result<(), Error> {
-    let parse =
-        |bytes: Vec<u8>| Charter::parse(&Source::from_bytes(&setup.settings.fleet, &bytes)?);
-    let mut charters = stored_charters(records).flat_map(parse).peekable();
-    if charters.peek().is_some() && !charters.any(|it| it.verifies(&setup.links.credentials)) {
-        return Err(Error::OtherFleet(setup.settings.data.clone()));
-    }
-    Ok(())
-}
-
-/// Tokens name nodes by number, so a node that moved would take another's copies for its own.
-fn keep_number(setup: &Setup, store: &Store, records: &[Record]) -> Result<(), Error> {
-    let number = |record: &Record| if let Record::Number(was) = *record { Some(was) } else { None };
-    match records.iter().find_map(number) {
-        None => store.apply(vec![Write::Put(Record::Number(setup.me))]),
-        Some(was) if was == setup.me => {}
-        Some(was) => {
-            let [now, was] = [setup.me, was].map(|node| node.index() + 1);
-            return Err(Error::Moved { name: setup.settings.name.clone(), now, was });
-        }
-    }
-    Ok(())
 }
 
 fn start_node(

@@ -143,6 +143,11 @@ impl Credentials {
         fingerprint(&self.certificate())
     }
 
+    /// The same of the authority's.
+    pub fn authority_fingerprint(&self) -> String {
+        fingerprint(&self.authority())
+    }
+
     /// Whether this is what [`Authority::sign`] gives for the text.
     pub fn authority_signed(&self, text: &str, signature: &str) -> bool {
         let bytes = [SIGNED_TEXT, text].concat();

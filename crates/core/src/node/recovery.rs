@@ -14,7 +14,7 @@ impl Node {
         let Migrated { mut records, writes, has_lost_names } =
             migrate(records, self.cx.start, &self.cx.fleet);
         let is_converted = !writes.is_empty();
-        let is_empty = records.iter().all(|it| matches!(it, Record::Number(_) | Record::Sent(..)));
+        let is_empty = records.iter().all(Record::is_drivers);
         for write in writes {
             self.cx.write(write);
         }
@@ -48,7 +48,7 @@ impl Node {
                 | Record::Prints(..)
                 | Record::Remains(..) => old_names.push(record),
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
-                Record::Number(_) => {}
+                Record::Number(_) | Record::Authority(_) => {}
                 Record::Spending(spending) => self.work_mut().resume_spending(spending),
                 Record::Stops(stops) => self.work_mut().load_stops(stops),
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),

@@ -145,9 +145,7 @@ fn a_node_refuses_the_store_of_an_earlier_fleet_of_the_same_name() {
     fleet.land("real", "r1");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it has joined")]
 fn it_refuses_such_a_store_that_never_had_a_signed_file_too() {
     let [trial, real] = [1, 1].map(Basin::of);
     trial.put("r1", "trial", "pattern");

@@ -26,7 +26,7 @@ use crate::holding::Held;
 use crate::setup::Setup;
 
 /// The spool's folder, in the data folder.
-const SPOOL: &str = "spool";
+pub(crate) const SPOOL: &str = "spool";
 /// In a rehearsal, pieces can be far smaller than the blocks that they take.
 const LEAST_SPOOL_BYTES: u64 = 64 << 20;
 

@@ -69,6 +69,14 @@ impl Volume {
         self.body.0.len() >= VOLUME_BYTES
     }
 
+    pub fn dossiers(&self) -> impl Iterator<Item = Dossier> {
+        self.cards().map(|card| self.dossier_at(card.offset))
+    }
+
+    fn dossier_at(&self, offset: u32) -> Dossier {
+        postcard::from_bytes(&self.body.0[offset as usize..]).expect("it was encoded here")
+    }
+
     pub fn cards(&self) -> impl Iterator<Item = Card<'_>> {
         let mut rest = &self.cards.0[..];
         std::iter::from_fn(move || {
@@ -168,11 +176,7 @@ impl Cabinet {
         let Some(&slot) = drawers.slots.get(&id) else {
             return drawers.taken.get(&id).cloned();
         };
-        let volume = drawers.volume(slot.volume)?;
-        Some(
-            postcard::from_bytes(&volume.body.0[slot.offset as usize..])
-                .expect("it was encoded here"),
-        )
+        Some(drawers.volume(slot.volume)?.dossier_at(slot.offset))
     }
 
     /// A driver whose vault gives a volume may start its node with an empty one. This reads its cards.

@@ -54,6 +54,13 @@ impl FoldKey {
         }
     }
 
+    /// The shards that the runs of this fold stand for.
+    pub fn shards(self, runs: &Shard) -> impl Iterator<Item = (ShardKey, Shard)> {
+        let mut numbers = BTreeSet::new();
+        runs.for_each_range(|indices| numbers.extend(self.numbers(indices)));
+        numbers.into_iter().map(move |it| self.shard(it)).map(|(key, all)| (key, runs.slice([all])))
+    }
+
     /// The numbers of the shards that these indices touch.
     fn numbers(self, indices: Range<u32>) -> Range<u32> {
         let length = if let Self::Tasks(_) = self { BATCH_TASKS } else { SERIES_PACKS };
@@ -214,10 +221,8 @@ impl Ledger {
     /// Takes in a fold from disk, after every shard from there.
     pub fn load_fold(&mut self, key: FoldKey, runs: Shard) {
         if let FoldKey::Tasks(_) = key {
-            let mut numbers = BTreeSet::new();
-            runs.for_each_range(|indices| numbers.extend(key.numbers(indices)));
-            for (key, tasks) in numbers.into_iter().map(|number| key.shard(number)) {
-                self.add(key, runs.slice([tasks]));
+            for (key, tasks) in key.shards(&runs) {
+                self.add(key, tasks);
             }
             return self.writing.delete_fold(key);
         }

@@ -7,6 +7,7 @@ mod damage;
 mod device;
 mod failed_sync;
 mod full_disk;
+mod joining;
 mod lived;
 mod moves;
 mod open_packs;

@@ -1,0 +1,67 @@
+//! Where a path leads, which mount it is on, and what that mount hides.
+
+use std::io::ErrorKind;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::mount::{OpenTreeFlags, open_tree};
+
+/// An absolute path without links. It need not exist, as a link to a disk that is away does not.
+pub fn real(path: &Path) -> PathBuf {
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Ok(found), _) => found,
+        (Err(error), Some((parent, name))) if error.kind() == ErrorKind::NotFound => {
+            let folder = real(parent);
+            let own = folder.join(name);
+            own.read_link().map_or(own, |target| real(&folder.join(target)))
+        }
+        _ => path.into(),
+    }
+}
+
+pub fn device(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|it| it.dev())
+}
+
+/// Only Linux 5.8 and later tell of a bind mount within one file system.
+pub fn is_mount_point(path: &Path) -> bool {
+    let is_root = statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+    let devices = device(path).zip(path.parent().and_then(device));
+    devices.is_some_and(|(own, above)| is_root || own != above)
+}
+
+/// The mount that a [`real`] path is on, unless that is the root.
+pub fn mount_point(path: &Path) -> Option<&Path> {
+    path.ancestors().find(|it| is_mount_point(it))
+}
+
+/// A path that leads into an open folder, even if that has been mounted over.
+pub fn through(folder: &impl AsRawFd) -> PathBuf {
+    format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
+}
+
+/// The mount above a mount point, as it is with nothing mounted in it. Only root may have such a view.
+pub struct Beneath {
+    top: PathBuf,
+    view: OwnedFd,
+}
+
+impl Beneath {
+    pub fn of(point: &Path) -> Option<Self> {
+        let top = mount_point(point.parent()?).unwrap_or(Path::new("/"));
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        Some(Self { top: top.into(), view: open_tree(CWD, top, flags).ok()? })
+    }
+
+    pub fn find(&self, path: &Path) -> Option<PathBuf> {
+        Some(through(&self.view).join(path.strip_prefix(&self.top).ok()?))
+    }
+
+    /// Whether the view and the ordinary path lead to the same place.
+    pub fn shares(&self, path: &Path) -> bool {
+        mount_point(path).unwrap_or(Path::new("/")) == self.top
+    }
+}

@@ -1,0 +1,42 @@
+//! What a store takes from another store of the same node.
+
+use crate::book::Book;
+use crate::ledger::{Shard, ShardKey};
+use crate::record::Record;
+
+const SHARDS_A_RECORD: usize = 64;
+
+/// The records to add to the `own`, besides those of packs. The `other` must be of this disk format.
+///
+/// The ledger merges by union, so its facts come as news. The rest describes one disk's past, and
+/// is taken only by a store that has none.
+pub fn joined(own: &[Record], book: &dyn Book, other: &[Record]) -> Vec<Record> {
+    let is_of_pack =
+        |it: &&Record| matches!(it, Record::Pack(_) | Record::OpenItem { .. } | Record::Partial(_));
+    let other = other.iter().filter(|it| !is_of_pack(it));
+    if own.iter().all(Record::is_drivers) {
+        return other.cloned().collect();
+    }
+    let (mut records, mut facts) = (Vec::new(), Vec::<(ShardKey, Shard)>::new());
+    for record in other {
+        match record {
+            Record::Shard(key, shard) => facts.push((*key, shard.clone())),
+            Record::News(_, news) => facts.extend_from_slice(news),
+            Record::Fold(key, runs) => facts.extend(key.shards(runs)),
+            Record::Volume(_, volume) => facts.extend(volume.dossiers().flatten()),
+            Record::Page(pack, _) | Record::PartialPage(pack) if book.page(*pack).is_none() => {
+                records.push(record.clone());
+            }
+            Record::Unlisted(_) => records.push(record.clone()),
+            _ => {}
+        }
+    }
+    let after = |record: &Record| match record {
+        Record::News(number, _) | Record::OldNews(number, _) => Some(number + 1),
+        _ => None,
+    };
+    let numbers = own.iter().filter_map(after).max().unwrap_or(0)..;
+    let news = numbers.zip(facts.chunks(SHARDS_A_RECORD));
+    records.extend(news.map(|(number, facts)| Record::News(number, facts.into())));
+    records
+}

@@ -1,0 +1,177 @@
+//! Bringing together two stores of one node, such as those on and beneath a disk that was mounted late.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use corvid_protocol::ids::PackId;
+use corvid_protocol::io::Write;
+use corvid_protocol::pack::{Extent, Item, Label};
+use corvid_protocol::record::{Record, RecordKey};
+
+use crate::copied;
+use crate::directory::{self, FORMAT, HEAP};
+use crate::error::{At, Damage, Error, Result};
+use crate::open::Opened;
+use crate::read::Verdict;
+use crate::store::Store;
+
+const PACKS_A_COMMIT: usize = 64;
+/// Ends the name of a folder that holds no whole store.
+const DRAFT: &str = ".part";
+
+/// Moves this owner's store to a folder that does not exist yet, and says whether there was one.
+///
+/// `from` may be a mount point, or on another file system. A crash leaves a whole store in at least one place.
+pub fn relocate(from: &Path, to: &Path, owner: &str) -> Result<bool> {
+    if directory::read_owner(from)?.is_none_or(|found| found.name != owner) {
+        return Ok(false);
+    }
+    let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
+    let names = directory::own_files(from)?;
+    let draft = directory::with_suffix(to, DRAFT);
+    _ = fs::remove_dir_all(&draft);
+    let copied = fs::create_dir(&draft).at(&draft).and_then(|()| {
+        names.iter().try_for_each(|name| link_or_copy(&from.join(name), &draft.join(name)))?;
+        directory::create(&draft.join(HEAP))?;
+        copied::make_durable(&draft, false)?;
+        fs::rename(&draft, to).at(to)
+    });
+    copied.inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
+    directory::sync(&to.with_file_name(""))?;
+    // What is left without this file does not pass for a store that has yet to be moved.
+    directory::remove_if_present(&directory::small_file(from, FORMAT))?;
+    for path in names.iter().map(|name| from.join(name)) {
+        if path.is_dir() {
+            fs::remove_dir_all(&path).at(&path)?;
+        } else {
+            directory::remove_if_present(&path)?;
+        }
+    }
+    directory::sync(from).map(|()| true)
+}
+
+/// Deletes a store's folder, so that no crash leaves a part of it under its name.
+pub fn discard(dir: &Path) -> Result<()> {
+    let draft = directory::with_suffix(dir, DRAFT);
+    _ = fs::remove_dir_all(&draft);
+    fs::rename(dir, &draft).at(dir)?;
+    directory::sync(&dir.with_file_name(""))?;
+    fs::remove_dir_all(&draft).at(&draft)
+}
+
+fn link_or_copy(from: &Path, to: &Path) -> Result<()> {
+    if !from.is_dir() {
+        return fs::hard_link(from, to).or_else(|_| fs::copy(from, to).map(drop)).at(to);
+    }
+    fs::create_dir(to).at(to)?;
+    fs::read_dir(from).at(from)?.try_for_each(|entry| {
+        let name = entry.at(from)?.file_name();
+        link_or_copy(&from.join(&name), &to.join(&name))
+    })
+}
+
+/// A pack of the other store, whole or still open.
+struct Arrival<'a> {
+    whole: Option<&'a Record>,
+    items: Vec<(u64, &'a Label, &'a Item)>,
+}
+
+impl Opened {
+    /// Moves here the packs that the `records` of another store name. What fails to come stays there.
+    ///
+    /// One with a rotten item comes as an open pack of the others, which the node then closes under a new id.
+    pub fn take_packs(&mut self, other: &mut Self, records: &[Record]) -> Result<()> {
+        let (whole_here, mut outcome) = (self.store.whole_packs(), Ok(()));
+        for lot in Vec::from_iter(arrivals(records)).chunks(PACKS_A_COMMIT) {
+            let mut taken = Vec::new();
+            for (pack, arrival) in lot {
+                let is_whole = whole_here.contains(*pack);
+                if (!is_whole || self.damage.contains(&Damage::Missing(*pack)))
+                    && let Err(error) = self.store.take_pack(&other.store, *pack, arrival, is_whole)
+                {
+                    outcome = outcome.and(Err(error));
+                    continue;
+                }
+                let open = (0..arrival.items.len() as u32).map(|at| RecordKey::OpenItem(*pack, at));
+                taken.extend(open.chain([RecordKey::Pack(*pack)]).map(Write::Delete));
+                taken.push(Write::DropPack(*pack));
+            }
+            self.committer.commit()?;
+            other.store.apply(taken);
+            other.committer.commit()?;
+            // The two may share a file system.
+            other.committer.collect()?;
+        }
+        outcome
+    }
+}
+
+impl Store {
+    /// An item that cannot be read is an error, once the others have come. Only a whole pack `replaces` one.
+    fn take_pack(
+        &self,
+        from: &Self,
+        pack: PackId,
+        arrival: &Arrival,
+        replaces: bool,
+    ) -> Result<()> {
+        let (mut source, _pin) = from.source(pack, 0..u64::MAX)?;
+        let (mut sound, mut outcome) = (Vec::new(), Ok(()));
+        for &(offset, label, item) in &arrival.items {
+            let extent = Extent { pack, offset, blob: item.blob };
+            match source.judge(extent)? {
+                Verdict::Sound => {
+                    let mut stager = self.stager();
+                    source.copy(extent, |bytes| stager.write(bytes))?;
+                    sound.push((stager.finish(item.blob.tree)?, label, item));
+                }
+                Verdict::Unreadable => outcome = Err(Error::Mismatch { pack, offset }),
+                Verdict::Wrong => {}
+            }
+        }
+        let whole = arrival.whole.filter(|_| sound.len() == arrival.items.len());
+        let open_here = self.state_with(pack).packs.get(&pack).map_or(0, |it| it.open_items.len());
+        if whole.is_none() && (replaces || sound.len() <= open_here) {
+            return outcome;
+        }
+        let mut writes =
+            Vec::from([RecordKey::Pack(pack), RecordKey::Partial(pack)].map(Write::Delete));
+        writes.push(Write::DropPack(pack));
+        let mut offset = 0;
+        for (index, (bytes, label, item)) in (0..).zip(sound) {
+            writes.push(Write::Append { pack, offset, blob: item.blob, bytes: self.hold(bytes) });
+            writes.push(if whole.is_some() {
+                Write::Delete(RecordKey::OpenItem(pack, index))
+            } else {
+                let (label, item) = (label.clone(), item.clone());
+                Write::Put(Record::OpenItem { pack, index, offset, label, item })
+            });
+            offset += item.blob.size;
+        }
+        writes.extend(whole.cloned().map(Write::Put));
+        self.apply(writes);
+        outcome
+    }
+}
+
+fn arrivals(records: &[Record]) -> BTreeMap<PackId, Arrival<'_>> {
+    let mut packs = BTreeMap::new();
+    for record in records {
+        match record {
+            Record::Pack(manifest) => {
+                let items = manifest.extents().map(|(at, item)| (at, &manifest.label, item));
+                packs.insert(manifest.id, Arrival { whole: Some(record), items: items.collect() });
+            }
+            Record::OpenItem { pack, offset, label, item, .. } => {
+                let open = packs.entry(*pack).or_insert(Arrival { whole: None, items: Vec::new() });
+                open.items.extend(open.whole.is_none().then_some((*offset, label, item)));
+            }
+            _ => {}
+        }
+    }
+    for pack in packs.values_mut() {
+        pack.items.sort_by_key(|&(offset, ..)| offset);
+    }
+    packs
+}

@@ -1,0 +1,41 @@
+# A node without its disk runs on a spare store, and brings it along
+
+**The problem.** A node that starts before its data disk is mounted finds an empty folder, as after a wipe. What it confirms there is hidden once the disk comes.
+A tester that is a model lost 10 of 11 confirmed puts when a bind mount dropped out, which the node did not take for a mount.
+
+Two harms pull against each other. A confirmed put must never be hidden. But an instrument's frames cannot be had again, and a rover whose disk has died has nobody to restart it.
+
+| Option | Verdict |
+| --- | --- |
+| Note the mount point, and wait for ever (f27bca62) | It hides nothing on a known disk. But a rover with a dead disk refuses all data for good, and a first mount still hides. It was undone for the first reason, and because a test of the second failed in a way that nobody traced. |
+| Wait, and then use the bare folder | It only moves the loss to a later mount. |
+| `RequiresMountsFor` on the data folder | systemd never starts the node if that mount fails, and stops it for good if the mount goes. The shipped unit requires the node's own folder, and only *wants* the data disk. |
+| Use a store beside the mount point, and later put its data and submit its plans again | It loses orders, pins and seals, and the copies that a lander has acknowledged meanwhile. |
+| Keep hard links to every file beside the mount point | Deleting `data/` would no longer wipe a node. |
+| **Use a store beside the mount point, and merge the two** | Chosen. |
+
+**The design.** `keys/mount` names the disk. While that is away, the node refuses calls for 90 s, and then runs on `spare-data`, beside the keys. When any disk is mounted there, it starts again and takes the spare store in.
+Packs keep their ids, since no two starts share any. The ledger merges by union, so the other's facts are stored as records of news. To the fleet this is a wipe and then a restore, which the protocol allows for.
+
+The same merge covers a mount that nobody expected. A running node still holds the covered folder open, and moves its files to `spare-data`. At a start, a node that is root looks beneath the mount with `open_tree`.
+
+**Why wait at all.** The spare store loses nothing, but its node takes back its copy tokens, and the fleet then repairs them. A slow boot should not cost that. 90 s is systemd's limit for a device. Ten minutes were proposed, which refuses more frames and saves only the rare disk that is slower. Neither was measured.
+
+**Wrong guesses.**
+
+- I meant to read the covered store in place, through `/proc/self/fd`. SQLite resolves links in a path, and would have opened the store on top (read, not tried).
+- A mount point is no proof of a disk. A container or `ReadWritePaths` binds the bare folder. So the note also says whether the disk was another file system than that of the keys.
+- A store in the bare folder may be a stale one, or one that the operator has put there. Only one that was made after the note counts as the second. Any other is moved to `spare-data`, where it is served and is safe.
+- The tests first could not look beneath a mount. The root of a user namespace may not look beneath mounts that were made outside it.
+
+**Costs.**
+
+- A stale copy beneath the disk is merged once, and removed. Packs that were deleted since come back, as after a restore.
+- The disk needs room for both stores. What does not fit stays in `spare-data`, unseen, and the node starts again in a later hour in which it has more room.
+- The spare store fills the file system of the keys, up to the node's `storage`.
+
+**What is left.** A node that is not root cannot see beneath a mount. If a disk that it has never used is mounted while it is down, what it had confirmed stays there until the node next runs without the disk. The log warns of it once.
+Until that mount it sees just what a node sees that will never get a disk, so no earlier rule can help. It is the operator's replacing of a disk, and the shipped unit waits for one that `fstab` lists.
+The same holds for a stale copy of the node's whole folder beneath its disk, since the note on the disk is then out of sight.
+
+**Tests.** crates/corvid/tests/mounts.rs has each kind of mount on real nodes, and crates/store/tests/store/joining.rs has rot and a full disk during the merge.
