@@ -20,6 +20,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A lost page of the book is copied back](decisions/pages-are-copied-back.md)
 - [A model of the planners' last files and orders](decisions/a-model-of-the-planners-wishes.md)
 - [A node with no room](decisions/full-nodes.md)
+- [A node without its disk runs on a spare store, and brings it along](decisions/a-spare-store.md)
 - [A program is what somebody vouched for](decisions/programs-are-vouched-for.md)
 - [A put keeps its id](decisions/a-put-keeps-its-id.md)
 - [A put reads its file twice](decisions/put-reads-twice.md)
