@@ -13,4 +13,7 @@ Such a pack that was never saved counts only while a task still lacks a result t
 
 **Cost.** A second pass over the tokens, if an unsaved pack is lost. Lost logs of failed runs are not counted. Nor are results that were just moved out of a rotten pack, whose other keeper still has them.
 
-**Open.** The count stays for data that is put again, and for the results of an earlier start that delivered none, once its clock is forgotten. `nor_does_one_whose_raw_data_is_put_again` is expected to fail.
+**Raw data that is put again.** A pack stops counting once some node's search for its names has found them all. A node that has the pack's page checks its names, 64 packs a turn, and then posts one as found.
+Posting all as sought would put millions of names on every node after the loss of two landers. `nor_does_one_whose_raw_data_is_put_again` and the test after it failed before.
+
+**What stays.** If no survivor knows a pack's names, none can tell that they were put again, so it counts for good. So does a pack of accepted results.

@@ -8,4 +8,7 @@ A tester that is a model found it on real nodes. [Its script](../../tests/bugs/l
 
 **Test.** The script.
 
-**Cost.** That rover takes what a ferrying one does, until it restarts. By reading, a keeper still hears nothing if it meets only rovers that do not ferry.
+**Cost.** That rover takes what a ferrying one does, until it restarts.
+
+**Behind other rovers.** A keeper still heard nothing if it met only rovers that did not ferry. A rover now ferries for a peer that ferries and has met no carrier, so that spreads just as far as the nearest lander.
+Sending stems to all would cost every rover of every large fleet. `data_that_is_stranded_behind_a_rover_that_keeps_none_of_it_is_compared` failed before. By reading, it does not help a keeper whose own lander has since gone.

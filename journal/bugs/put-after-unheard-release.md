@@ -19,3 +19,5 @@ old. Giving the old pack a new id needs no room, but a keeper may not abandon it
 the first copy stays.
 
 **Test.** `keeping::a_put_after_a_release_that_its_node_has_not_heard_of_is_kept` in `crates/sim`, which also retries three times and finds two packs.
+
+[Renewals](../decisions/renewing-a-put.md) have since replaced this fix.

@@ -19,3 +19,6 @@ But once the archive came, a map of 30 MB did not cross the relay in 96 hours. `
 
 **Also open.** With the room kept, a map of 60 MB whose only copy is on the archive does not cross that relay either. By reading, unsaved data cannot cross as cache, and so must fit in the archive's eighth.
 `known_issue_so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay` is expected to fail.
+
+**A second reading** finds the limit right. A second copy on the relay cannot be deleted before the archive has one, so room that is given away is gone for as long as the archive is. The data that is turned away
+is still on its rover, and is truly shown as unsaved. With the reserve spent, a lost lander could not be repaired and no result could cross. A setting would only move the line, as more `storage` does.

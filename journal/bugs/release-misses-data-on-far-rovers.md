@@ -8,4 +8,17 @@ A tester that is a model found it on real nodes. [Its script](../../tests/bugs/r
 
 **Test.** The script.
 
-**Cost.** More landers write the same small shard. `why` still goes by name, so it can call a copy released that no release covers.
+**Cost.** More landers write the same small shard.
+
+## Later data was called released
+
+**Cause.** Every answer went by the name. After one release of a prefix, all later data under it read as released, its loss as a release, and a revision took it for deleted. That needed no large fleet.
+
+**Fix.** `inspect/why/coverage` asks about the packs that held the name, on the shelf and in the book. A node that knows of none says only that a release matches. On that doubt it seeks the name, `get --follow` gives up
+after its timeout, and a revision spares what might not be made again. It replaces nothing. A lost result is now sought and made again as a deleted one is.
+
+**An option that lost.** Calling a result released if every known pack of its maker's start is covered. Its acceptance can arrive before its pack's tokens, and a restart moves an open pack to another start.
+
+**Tests.** The five in crates/core/tests/nodes/names/later.rs fail if the name decides.
+
+**Cost.** A revision on a node that never had a deleted result reads it as it is. Its reader is then found stuck, and a second revision makes it again.

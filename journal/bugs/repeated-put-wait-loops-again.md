@@ -13,3 +13,5 @@
 **Test.** `a_loop_of_puts_ends_on_a_steady_link_however_long_a_copy_takes` in crates/core/tests/nodes/puts.rs failed before. Its first form did not, since it tried only one phase of the loop.
 
 **Cost.** Those seconds, for bytes that two nodes already have. A loop may still send a few needless copies.
+
+[Renewals](../decisions/renewing-a-put.md) have since replaced this fix.

@@ -31,3 +31,5 @@ a dead link would stall the instrument.
 
 **Cost.** Two small messages in wire version 5. Such a repeat needs room for a second copy for one round trip, and is refused as `full` without it. A loop whose timeout is shorter than the round trip does not end,
 and cannot: no node can tell sooner whether a release came before the put.
+
+[Renewals](../decisions/renewing-a-put.md) have since replaced this fix.

@@ -21,5 +21,7 @@ Until it has heard a peer's clocks, such a start tells only its own in a session
 
 `news_that_only_a_sleeper_has_ages_while_it_is_off` was an expected failure, and `a_wall_clock_that_jumps_over_a_restart_ages_no_news` guards the other side. A beacon with an estimate is up to 6 bytes longer.
 
-**Not covered.** Starts from before this format are still ranked by age among themselves. A sleeper whose wall clock also stood still has no second witness, and its news stays too young by the sleep.
-`so_it_does_if_the_sleepers_wall_clock_stood_still` is expected to fail.
+**Not covered.** Starts from before this format are still ranked by age among themselves.
+
+**If its wall clock also stood still,** the second witness is the least lag among the clocks of its first news, if those are two or more. Taking the greater of the two estimates was proposed, but a wall clock that jumps would then age all news.
+`so_it_does_if_the_sleepers_wall_clock_stood_still` was the expected failure. If the first peer slept as long, the news still stays too young.

@@ -72,7 +72,7 @@ One dead node stops every sweep until it is retired, so this is the usual path o
 
 Releases still go last in a contact, and headers first. That costs nothing, and a full keeper, which cannot wait for a sweep, then still has the pins that came before a release on the same node.
 A cancel can now overtake a pin if a contact is cut between them, which 0.4.0 did not allow. A tester found that the data then went *first* on a full keeper, since its release was the oldest.
-So a pack that was held takes its place in the order when the hold ends. That place is in memory only. A keeper that restarts, or has nothing else to delete, may still delete the data before the pin comes:
-`a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel` shows the second.
+So a pack that was held takes its place in the order when the hold ends. That place is on disk, as `a_restart_does_not_bring_forward_the_turn_of_data_that_was_held` shows.
+`a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel` tries a keeper that has no other choice.
 
 Without `passing`, a lander that is full of *unreleased* data takes no released pack either, so a rover keeps such a pack until that lander has room.

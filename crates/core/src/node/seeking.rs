@@ -5,11 +5,12 @@
 //! never made. So a doubt only begins a search, and a task is stuck once that has found nothing.
 //! Any other node seeks only the raw data that it once had, and whose keepers are all retired.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Node;
 use super::inspect::Inspector;
-use crate::ids::{NameKey, PlanId, TaskId};
+use crate::ids::{NameKey, PackId, PlanId, TaskId};
+use crate::ledger::lost::Search;
 use crate::ledger::task::TaskCell;
 use crate::time::{MINUTE, Millis, SECOND, SOL};
 
@@ -22,13 +23,17 @@ const IDLE_DOUBTS: usize = 64;
 const DOUBTS_A_LOSS: usize = 64;
 /// Counting lost packs takes a pass over all copy tokens. A retirement has it done at once.
 const COUNT_GAP: Millis = 30 * MINUTE;
+/// Each may take a read of the book.
+const LOST_PACKS_A_TURN: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Seeking {
     walks: BTreeMap<PlanId, Walk>,
     next_turn: Millis,
     knows_of_loss: bool,
-    /// The period of the local clock in which that was worked out, and how many nodes were retired.
+    /// The lost packs that were then found, in the order in which to look whether they were put again.
+    lost: VecDeque<PackId>,
+    /// The period of the local clock in which those were worked out, and how many nodes were retired.
     counted: (u64, usize),
 }
 
@@ -54,8 +59,12 @@ impl Node {
         self.seeking.walks.retain(|plan, _| open.binary_search(plan).is_ok());
         let basis = (self.cx.now / COUNT_GAP, self.cx.ledger.retired().count());
         if std::mem::replace(&mut self.seeking.counted, basis) != basis {
-            self.seeking.knows_of_loss = !self.inspect(self.cx.now).lost_packs().is_empty();
+            let mut packs = VecDeque::new();
+            let count = || self.inspect(self.cx.now).shortfalls_with(|it| packs.push_back(it)).lost;
+            self.seeking.knows_of_loss = (basis.1 > 0).then(count).is_some_and(|it| !it.is_empty());
+            self.seeking.lost = packs;
         }
+        self.tell_of_repairs();
         let led = self.plans.open_in_turn(self.cx.mission_time());
         let led = led.filter(|it| self.seeking.knows_of_loss || it.1.home == self.cx.me);
         let led = Vec::from_iter(led.map(|(plan, _)| plan));
@@ -65,6 +74,19 @@ impl Node {
             self.seeking.walks.insert(plan, walk);
             if !names.is_empty() {
                 self.names_mut().seek(names);
+            }
+        }
+    }
+
+    /// Other nodes never knew a lost pack's names. One name that is found stands for all.
+    fn tell_of_repairs(&mut self) {
+        for _ in 0..self.seeking.lost.len().min(LOST_PACKS_A_TURN) {
+            let Some(pack) = self.seeking.lost.pop_front() else { break };
+            match self.inspect(self.cx.now).sign_of_repair(pack) {
+                Some(name) => {
+                    self.cx.ledger.add_sought(pack, self.cx.me, vec![name], Search::Found)
+                }
+                None => self.seeking.lost.push_back(pack),
             }
         }
     }

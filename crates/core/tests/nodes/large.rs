@@ -1,7 +1,7 @@
 //! A chain of nodes in a fleet so large that each takes only the state that concerns it.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::io::{Command, Event, Order, Sealing};
 use corvid_core::plan::BlockDef;
 
 use crate::bench::Bench;
@@ -65,4 +65,20 @@ fn a_gather_that_loses_its_last_input_before_its_token_comes_is_skipped() {
     bench.run_until(|_| false);
     assert!(bench.runs.is_empty(), "it has run on nothing");
     assert!(bench.hosts[5].node.ledger().task(task).unwrap().skipped());
+}
+
+#[test]
+fn data_that_is_stranded_behind_a_rover_that_keeps_none_of_it_is_compared() {
+    let mut bench = chain(&[2, 0, 1, 3, 4, 5]);
+    bench.put(2, "raw/1", "one");
+    bench.run_until(|_| false);
+    for full in [0, 1, 3] {
+        bench.handle(full, Event::Disk { metadata_bytes: 0, free_bytes: 100_000_000 });
+    }
+    bench.put_sized(5, "raw/1", "other", 200_000_000).unwrap();
+    let is_flagged =
+        |bench: &Bench| [0, 5].iter().all(|&it| bench.hosts[it].node.inspect(0).has_flag("raw/1"));
+    assert!((0..3).any(|_| bench.run_until(is_flagged)));
+    let keepers = bench.hosts[5].node.inspect(0).datasets("raw/1")[0].keepers.clone();
+    assert!(keepers.iter().all(|it| it.0 >= 4), "it was not stranded");
 }

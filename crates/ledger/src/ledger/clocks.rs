@@ -99,7 +99,8 @@ impl Clock {
 }
 
 /// How long this node was off before this start. No wall clock is trusted alone, so that is the lesser of
-/// what its own says, and the most by which a clock on its disk has proved to lag.
+/// what its own says, and the most by which a clock on its disk has proved to lag. The wall clock may have
+/// stood still, so it counts as saying at least what all the clocks of the first news lag by.
 #[derive(Clone, Debug, Default)]
 struct Stop {
     by_wall: Millis,
@@ -197,10 +198,9 @@ impl Clocks {
             self.stored = Some(*own);
             let minutes = self.generation.saturating_sub(own.generation.saturating_add(1));
             let by_wall = (Millis::from(minutes) * MINUTE).saturating_sub(own.likely_s() * SECOND);
-            if own.generation > 0 && by_wall >= LEAST_STOP {
-                let on_disk = others.iter().map(|it| (it.start, *it)).collect();
-                self.stop = Stop { by_wall, proved: None, on_disk };
-            }
+            let by_wall = if own.generation > 0 && by_wall >= LEAST_STOP { by_wall } else { 0 };
+            let on_disk = others.iter().map(|it| (it.start, *it)).collect();
+            self.stop = Stop { by_wall, proved: None, on_disk };
         }
         for &beacon in beacons {
             self.merge(beacon, 0);
@@ -222,11 +222,30 @@ impl Clocks {
         self.stop.by_wall > 0 && self.stop.proved.is_none()
     }
 
+    /// By how much the clock lagged on this start's disk, if it was there.
+    fn lag_of(&self, beacon: &Beacon, now: Millis) -> Option<Millis> {
+        let old = self.stop.on_disk.get(&beacon.start)?;
+        Some((beacon.likely_s().saturating_sub(old.likely_s()) * SECOND).saturating_sub(now))
+    }
+
+    /// Call with all the beacons of a message, before they are [heard](Self::hear). One clock alone may
+    /// have lagged in the post.
+    pub fn weigh_stop(&mut self, beacons: &[Beacon], now: Millis) {
+        if self.stop.proved.is_some() {
+            return;
+        }
+        let lags = Vec::from_iter(beacons.iter().filter_map(|it| self.lag_of(it, now)));
+        let least = lags.iter().min().filter(|&&it| lags.len() > 1 && it >= LEAST_STOP);
+        self.stop.by_wall = self.stop.by_wall.max(least.copied().unwrap_or(0));
+        if self.stop.by_wall == 0 {
+            self.stop.on_disk.clear();
+        }
+    }
+
     pub fn hear(&mut self, beacon: Beacon, now: Millis) {
         self.merge(beacon, now);
         let proved = *self.stop.proved.get_or_insert(0);
-        let Some(old) = self.stop.on_disk.get(&beacon.start) else { return };
-        let lag = (beacon.likely_s().saturating_sub(old.likely_s()) * SECOND).saturating_sub(now);
+        let Some(lag) = self.lag_of(&beacon, now) else { return };
         let stop = lag.min(self.stop.by_wall);
         if stop >= proved + LEAST_STOP {
             self.stop.proved = Some(stop);

@@ -1,6 +1,6 @@
 //! Datasets of which no copy may be left, as after rot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,17 @@ impl Ledger {
             _ => None,
         };
         sought.into_iter().flatten().map(|(name, &search)| (&**name, search))
+    }
+
+    /// The packs of which some node has found all the data that it missed. It takes a pass over the shards.
+    pub fn packs_made_good(&self) -> BTreeSet<PackId> {
+        let found = self.shards().filter_map(|shard| match shard {
+            (ShardKey::Sought(pack, _), Shard::Sought(sought)) => {
+                sought.0.values().all(|&it| it == Search::Found).then_some(pack)
+            }
+            _ => None,
+        });
+        found.collect()
     }
 
     pub fn add_sought(&mut self, pack: PackId, by: NodeId, names: Vec<Box<str>>, search: Search) {

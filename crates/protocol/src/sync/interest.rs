@@ -172,8 +172,15 @@ impl Interest {
         }
     }
 
-    /// A carrier takes up what another finds to be crossing, and the plans of a rover.
+    /// A carrier takes up what another finds to be crossing, and the plans of a rover. A rover ferries
+    /// for one that does and meets no carrier.
     pub fn serve(&mut self, peer: &Scope) {
+        if peer.ferries
+            && self.may_yet_ferry()
+            && peer.near.iter().all(|it| self.rovers.contains(it))
+        {
+            self.ferry();
+        }
         match &peer.crossing {
             _ if self.carrier.is_none() => {}
             None => {

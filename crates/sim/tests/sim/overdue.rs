@@ -177,7 +177,6 @@ fn news_that_only_a_sleeper_has_ages_while_it_is_off() {
 }
 
 #[test]
-#[should_panic(expected = "its sleep is left out")]
 fn so_it_does_if_the_sleepers_wall_clock_stood_still() {
     sleep_with_the_last_news(-60 * HOUR as i64);
 }

@@ -119,6 +119,7 @@ impl Context {
     /// Takes in what a peer has heard of the fleet's clocks. Tells whether a suspect is back.
     pub fn hear_beacons(&mut self, beacons: &[Beacon]) -> bool {
         let mut is_back = false;
+        self.clocks.weigh_stop(beacons, self.now);
         for &beacon in beacons {
             let node = beacon.start.node;
             if node == self.me && beacon.start != self.start {

@@ -26,6 +26,7 @@ pub struct Shortfalls {
     pub away: BTreeMap<NodeId, u32>,
     /// It is retired, and had the last known copy. No pack counts for two nodes. Packs of results
     /// that were never saved count only while a task still lacks a result that went with that node.
+    /// Raw data counts until a node that knows the pack's names has found them all to be put again.
     pub lost: BTreeMap<NodeId, u32>,
     /// The fleet is so large that this node follows only the packs of its region.
     pub is_regional: bool,
@@ -48,10 +49,16 @@ impl Inspector<'_> {
 
     /// It takes a pass over all copy tokens, and over the runs of open plans.
     pub fn shortfalls(&self) -> Shortfalls {
+        self.shortfalls_with(|_| ())
+    }
+
+    /// The same, telling of each pack that has no known copy.
+    pub(in crate::node) fn shortfalls_with(&self, mut on_loss: impl FnMut(PackId)) -> Shortfalls {
         let (cx, mut found) = (&self.node.cx, Shortfalls::default());
         found.is_regional = is_scoped(&cx.fleet, &cx.limits);
         let is_missed = |node| self.is_retired(node) || self.is_away(node);
         let of_results = LazyCell::new(|| self.node.lookup().starts_of_results());
+        let made_good = LazyCell::new(|| cx.ledger.packs_made_good());
         let mut unsaved_results = BTreeMap::new();
         self.visit_packs_at_risk(is_missed, |start, seqs, tokens| {
             let packs = seqs.len() as u32;
@@ -61,10 +68,14 @@ impl Inspector<'_> {
                     // Nothing in such a pack was accepted, so its tasks run again.
                     let is_made_again = !tokens.was_saved() && of_results.contains(&start);
                     let lost = if is_made_again { &mut unsaved_results } else { &mut found.lost };
-                    for seq in seqs {
-                        match self.spare_copy(PackId { start, seq }, tokens) {
+                    for pack in seqs.map(|seq| PackId { start, seq }) {
+                        match self.spare_copy(pack, tokens) {
                             Some(node) => *found.sole.entry(node).or_default() += 1,
-                            None => *lost.entry(retired).or_default() += 1,
+                            None if made_good.contains(&pack) => {}
+                            None => {
+                                *lost.entry(retired).or_default() += 1;
+                                on_loss(pack);
+                            }
                         }
                     }
                 }
@@ -118,6 +129,20 @@ impl Inspector<'_> {
             Some(_) => self.shortfalls().lost,
             None => BTreeMap::new(),
         }
+    }
+
+    /// The first name of a lost pack, if the book has its names, and each is here, kept or released.
+    pub(in crate::node) fn sign_of_repair(&self, lost: PackId) -> Option<Box<str>> {
+        let (cx, storage) = (&self.node.cx, &self.node.storage);
+        let is_kept =
+            |(pack, _)| cx.ledger.pack(pack).is_some_and(|it| cx.live_keepers(it).next().is_some());
+        let page = cx.book.page(lost)?;
+        let is_whole = page.raw().all(|(name, _)| {
+            storage.shelf().holds(NameKey::of(name))
+                || cx.book.raw(name).into_iter().any(is_kept)
+                || storage.dooms(cx, name, lost, page.born(name))
+        });
+        page.raw().next().filter(|_| is_whole).map(|(name, _)| name.into())
     }
 
     /// The first keeper of a pack that is to be kept, if all its keepers are retired.

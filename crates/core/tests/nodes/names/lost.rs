@@ -234,7 +234,6 @@ fn a_pack_no_longer_counts_as_lost_once_its_results_are_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "it counts for good")]
 fn nor_does_one_whose_raw_data_is_put_again() {
     let mut bench = Bench::new();
     bench.put(ROVER, "raw/1", "one");
@@ -243,7 +242,35 @@ fn nor_does_one_whose_raw_data_is_put_again() {
     bench.cut(ROVER, 0);
     bench.command(0, Command::Retire(NodeId(ROVER as u16))).unwrap();
     bench.link_among(0..ROVER);
-    bench.put(0, "raw/1", "one");
     let is_whole = |bench: &Bench| bench.hosts[0].node.inspect(0).lost_packs().is_empty();
+    assert!(!bench.run_until(is_whole));
+    bench.put(0, "raw/1", "one");
     assert!(bench.run_until(is_whole), "it counts for good");
+}
+
+#[test]
+fn a_saved_pack_counts_as_lost_until_the_last_of_its_names_is_put_again() {
+    let mut bench = Bench::new();
+    let names = ["raw/1", "raw/2"];
+    for name in names {
+        bench.put(ROVER, name, name);
+    }
+    bench.link_all();
+    pass(&mut bench, 2);
+    for free_bytes in [0, 10_000_000_000] {
+        bench.handle(ROVER, Event::Disk { metadata_bytes: 0, free_bytes });
+    }
+    for lander in 0..2 {
+        isolate(&mut bench, lander);
+        bench.command(2, Command::Retire(NodeId(lander as u16))).unwrap();
+    }
+    let counts = |bench: &mut Bench| {
+        pass(bench, 2);
+        [2, ROVER].map(|node| bench.hosts[node].node.inspect(0).lost_packs().len())
+    };
+    for name in names {
+        assert_eq!(counts(&mut bench), [1, 1]);
+        bench.put(ROVER, name, name);
+    }
+    assert_eq!(counts(&mut bench), [0, 0]);
 }
