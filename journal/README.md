@@ -27,6 +27,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A put that finds the file system full makes room, and tries again](decisions/puts-at-the-brim.md)
 - [A release covers exactly what was heard of](decisions/exact-releases.md)
 - [A repair goes before a first save](decisions/repair-before-a-first-save.md)
+- [A repeated put renews its pack](decisions/renewing-a-put.md)
 - [A retirement is not a loss](decisions/a-retirement-is-not-a-loss.md)
 - [A seal waits for evidence](decisions/seals-wait-for-evidence.md)
 - [A team's runway](decisions/a-teams-runway.md)
