@@ -70,6 +70,8 @@ class ClientTest(unittest.TestCase):
         self.node.put("dig/ridge", b"2\n1\n")
         task = {**example.PLAN["tasks"][0], "name": "dug/{site}"}
         self.node.submit({"name": "dig", "tasks": [{**task, "inputs": ["dig/{site}"]}]})
+        with self.assertRaisesRegex(Refused, "knows of 1 of the 2"):
+            self.node.seal("dig/", count=2)
         self.assertEqual(self.node.seal("dig/")["datasets"], 1)
         self.assertEqual(self.node.wait("dig", timeout=60)["counts"]["skipped"], 2)
         (measured,) = self.node.measured("dig")["answer"]

@@ -434,10 +434,19 @@ class Client:
         self.call("POST", "takeovers", {"plan": plan})
 
     def seal(
-        self, prefix: str, *, empty: bool = False, partial: bool = False
+        self,
+        prefix: str,
+        *,
+        count: int | None = None,
+        empty: bool = False,
+        partial: bool = False,
     ) -> Sealed:
-        """Declares that this node will put nothing more under the prefix."""
-        body = {"prefix": prefix, "empty": empty, "partial": partial}
+        """Declares that this node will put nothing more under the prefix.
+
+        `count` is how many datasets were put there on this node. The seal is refused unless
+        the node knows of just so many, and then waits for no other node.
+        """
+        body = {"prefix": prefix, "empty": empty, "partial": partial, "count": count}
         return cast(Sealed, self.call("POST", "seals", body=body))
 
     def pin(self, names: Sequence[str], *, node: str | None = None) -> Pinned:

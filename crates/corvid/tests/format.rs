@@ -73,7 +73,10 @@ async fn write(program: &str, role: &str, kept: &Path) {
     }
     let other = fleet.nodes()[1].client().await.unwrap();
     other.put(&NewDataset::named("raw/other"), false, "raw/other").await.unwrap();
-    client.seal(&Seal { prefix: "none/".into(), empty: true, partial: true }).await.unwrap();
+    client
+        .seal(&Seal { prefix: "none/".into(), empty: true, partial: true, count: None })
+        .await
+        .unwrap();
     client.submit("plan.toml", PLAN).await.unwrap();
     while client.feed(&FeedQuery { cursor: None, wait_ms: 1000 }).await.unwrap().events.len() < 5 {}
     let awaited: [fn(&Record) -> bool; 3] = [
@@ -371,7 +374,9 @@ async fn write_divided(program: &str, kept: &Path) {
         home.flush().await.unwrap();
     }
     put_frames(&home, 1..=2).await;
-    home.seal(&Seal { prefix: "set/".into(), empty: false, partial: true }).await.unwrap();
+    home.seal(&Seal { prefix: "set/".into(), empty: false, partial: true, count: None })
+        .await
+        .unwrap();
     for name in ["old/pinned", "old/lifted", "old/again"] {
         pin(&home, name, true).await;
     }
@@ -470,7 +475,7 @@ async fn read(client: &Client, name: &str) -> Option<Vec<u8>> {
 
 /// How many names the seal lists, unless it is refused.
 async fn seal(client: &Client, prefix: &str) -> Option<u32> {
-    let seal = Seal { prefix: prefix.into(), empty: false, partial: false };
+    let seal = Seal { prefix: prefix.into(), empty: false, partial: false, count: None };
     client.seal(&seal).await.ok().map(|sealed| sealed.datasets)
 }
 

@@ -37,6 +37,10 @@ pub struct Seal {
     /// Seal it even if this node's disk may have lost some of the names.
     #[serde(default)]
     pub partial: bool,
+    /// How many datasets were put under it on this node. The seal is refused unless the node knows
+    /// of just so many, and then waits for no other node. It cannot go with `partial`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub count: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

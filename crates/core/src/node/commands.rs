@@ -3,7 +3,7 @@
 use super::Node;
 use super::names::REQUEST_LIFE;
 use crate::ids::NameKey;
-use crate::io::{Command, Order, Refusal, Reply};
+use crate::io::{Command, Order, Refusal, Reply, Sealing};
 use crate::time::Millis;
 
 /// A plan does too, but its header announces it.
@@ -84,7 +84,11 @@ impl Node {
                 self.work_mut().set_throttle(node, slots, after, lasting)?
             }
             Command::Release { prefixes, names } => self.release(prefixes, &names)?,
-            Command::Seal(sealing) => reply = self.names_mut().seal_prefix(sealing)?,
+            Command::Seal(sealing) => reply = self.names_mut().seal_prefix(sealing, None)?,
+            Command::SealCounted { prefix, count } => {
+                let sealing = Sealing { prefix, empty: count == 0, partial: true };
+                reply = self.names_mut().seal_prefix(sealing, Some(count as usize))?
+            }
             Command::Publish(forecast) => self.transport_mut().publish(&forecast)?,
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,

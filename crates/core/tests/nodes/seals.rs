@@ -2,6 +2,7 @@
 
 mod between_runs;
 pub mod cost;
+mod counted;
 mod findings;
 
 use corvid_core::ids::{NodeId, PlanId, TaskId};

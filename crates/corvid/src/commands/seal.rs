@@ -10,11 +10,15 @@ use crate::planner::Connection;
 /// stored as the dataset PREFIX.sealed.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  corvid seal raw/rover-7/sol-3/
+  corvid seal raw/rover-7/sol-3/ --count 212
   corvid seal raw/rover-7/sol-4/ --empty    the rover took no frames")]
 pub struct Args {
     /// It ends in /
     prefix: String,
+    /// How many datasets were put under it on this node. It is refused unless the node knows of
+    /// just so many, and then waits for no other node
+    #[arg(long, value_name = "N", conflicts_with = "partial")]
+    count: Option<u32>,
     /// Seal it even if this node has never had anything under it
     #[arg(long)]
     empty: bool,
@@ -26,8 +30,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let seal = Seal { prefix: args.prefix, empty: args.empty, partial: args.partial };
-    args.connection.run(async |client, output| {
+    let Args { prefix, count, empty, partial, connection } = args;
+    let seal = Seal { prefix, empty, partial, count };
+    connection.run(async |client, output| {
         let sealed = client.seal(&seal).await?;
         let (prefix, datasets) = (&seal.prefix, words::count(sealed.datasets, "dataset"));
         let line = format!("sealed {prefix} with {datasets}, listed in {}", sealed.list.name);

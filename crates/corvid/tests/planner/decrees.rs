@@ -47,6 +47,20 @@ fn it_does_so_too_if_no_node_in_reach_has_heard_of_them() {
 }
 
 #[test]
+fn a_seal_with_its_count_waits_for_no_node_and_is_never_short() {
+    let basin = Basin::of(2);
+    basin.fleet.node("r2").kill();
+    basin.restart("r1");
+    basin.put("r1", "raw/1", "one");
+    basin.run("r1", "seal raw/").exits(3).says("count");
+    basin.run("r1", "seal raw/ --count 2").exits(3).says("knows of 1 of the 2");
+    basin.run("r1", "seal raw/ --count 0").exits(2).says("has taken 1");
+    basin.run("r1", "seal raw/ --count 1 --partial").exits(2);
+    basin.run("r1", "seal raw/ --count 1").exits(0).says("with 1 dataset");
+    basin.run("r1", "seal none/ --count 0").exits(0);
+}
+
+#[test]
 fn a_seal_whose_list_finds_no_room_says_so_and_gets_it_later() {
     let basin = Basin::with(&LANDERS.replacen("200 MB", "20 MB", 1));
     basin.isolate("r1");

@@ -77,10 +77,16 @@ pub fn check_release(names: &[String], prefixes: &[String]) -> Result<()> {
 #[utoipa::path(post, path = "/v1/seals", request_body = Seal, responses((status = 200, body = Sealed)))]
 pub async fn seal(
     State(api): State<Api>,
-    Posted(Seal { prefix, empty, partial }): Posted<Seal>,
+    Posted(Seal { prefix, empty, partial, count }): Posted<Seal>,
 ) -> Result<Json<Sealed>> {
-    let sealing = Sealing { prefix: prefix.clone(), empty, partial };
-    let Reply::Sealed(names) = api.handle.command(Command::Seal(sealing)).await?? else {
+    let command = match count {
+        None => Command::Seal(Sealing { prefix: prefix.clone(), empty, partial }),
+        Some(_) if partial => {
+            return Err(refuse(Code::Invalid, "a seal with a count is never partial"));
+        }
+        Some(count) => Command::SealCounted { prefix: prefix.clone(), count },
+    };
+    let Reply::Sealed(names) = api.handle.command(command).await?? else {
         unreachable!("a seal is answered with its names");
     };
     // The seal stands, so this must not read as a refusal that changed nothing.

@@ -131,7 +131,7 @@ async fn release(stage: &Stage, node: NodeId, prefixes: Vec<String>) -> Verdict 
 }
 
 async fn seal(stage: &Stage, node: NodeId, prefix: String) -> Verdict {
-    let seal = &Seal { prefix, empty: true, partial: true };
+    let seal = &Seal { prefix, empty: true, partial: true, count: None };
     let list = stage.ask(node, |client| async move { client.seal(seal).await }).await?.list;
     let garbled = || Problem::new(Code::Invalid, format!("{} is not a hash", list.hash));
     let hash = Hash(from_hex(&list.hash).ok_or_else(garbled)?);

@@ -170,7 +170,7 @@ impl User {
                 client.release(&Release { names: names(), prefixes: Vec::new() }).await.map(drop)
             }
             Order::Seal => {
-                let seal = Seal { prefix: name.into(), empty: false, partial: false };
+                let seal = Seal { prefix: name.into(), empty: false, partial: false, count: None };
                 client.seal(&seal).await.map(drop)
             }
             Order::Retire => client

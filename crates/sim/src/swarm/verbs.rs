@@ -38,7 +38,7 @@ verbs! {
     OrderRepeats => Command::OrderRepeats { .. },
     Throttle => Command::Throttle { .. },
     Release => Command::Release { .. },
-    Seal => Command::Seal(_),
+    Seal => Command::Seal(_) | Command::SealCounted { .. },
     Publish => Command::Publish(_),
     Spread => Command::Spread(..),
     Retire => Command::Retire(_) | Command::RetireDestroyed(_),

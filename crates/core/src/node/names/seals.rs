@@ -106,18 +106,34 @@ impl<'a> Lookup<'a> {
     }
 }
 
+/// The list of an inner seal is no client's put.
+fn count_puts(names: impl IntoIterator<Item = impl AsRef<str>>) -> usize {
+    names.into_iter().filter(|name| Seal::prefix_of_list(name.as_ref()).is_none()).count()
+}
+
 impl NamesMut<'_> {
-    /// Sealing a prefix again gives the same list.
-    pub fn seal_prefix(&mut self, sealing: Sealing) -> Result<Reply, Refusal> {
+    /// Sealing a prefix again gives the same list. `count` is how many datasets were put under it
+    /// on this node, by the client's word.
+    pub fn seal_prefix(
+        &mut self,
+        sealing: Sealing,
+        count: Option<usize>,
+    ) -> Result<Reply, Refusal> {
         let Sealing { prefix, empty, partial } = sealing;
         check_prefix(&prefix)?;
         let (key, list) = (NameKey::of(&prefix), Seal::list_name(&prefix));
         check_name(&list)?;
-        if let Some(names) = self.cx.ledger.seal(key).and_then(|seal| seal.names()) {
-            return Ok(Reply::Sealed(names));
-        }
         let refuse =
             |cause: String| Err(Refusal::Invalid(format!("cannot seal {prefix}: {cause}")));
+        if let Some(names) = self.cx.ledger.seal(key).and_then(|seal| seal.names()) {
+            let listed = count_puts(&names);
+            return match count.filter(|&count| count > listed) {
+                Some(count) => {
+                    refuse(format!("it is sealed already, with {listed} of the {count}"))
+                }
+                None => Ok(Reply::Sealed(names)),
+            };
+        }
         let makers = self.plans.makers_under([prefix.as_bytes()]);
         if let Some(task) = makers.iter().find_map(|id| self.plans[id].plan.output_under(&prefix)) {
             return refuse(format!("the task {task} has its output there"));
@@ -126,10 +142,21 @@ impl NamesMut<'_> {
         } else if !partial && self.cx.book.under(Part::Raw, &prefix, "").any(|it| is_fading(it.1)) {
             return refuse("this node had forgotten some of its names before an upgrade".into());
         } else if let Some(cause) = self.doubt_of_own_names().filter(|_| !partial) {
+            let cause = format!("{cause}; a seal with its count need not wait");
             return Err(Refusal::Incomplete { prefix, cause });
         }
         self.storage.wake_under(&prefix);
         let (own, others) = self.raw_under(&prefix);
+        let known = count_puts(&own);
+        if let Some(count) = count.filter(|&count| known > count) {
+            return refuse(format!("the count is {count}, but this node has taken {known} there"));
+        } else if let Some(count) = count.filter(|&count| known < count) {
+            let doubt = self
+                .doubt_of_own_names()
+                .unwrap_or_else(|| "put the rest again, or wait for a node that has them".into());
+            let cause = format!("this node knows of {known} of the {count} put on it; {doubt}");
+            return Err(Refusal::Incomplete { prefix, cause });
+        }
         // Copies of another node's data are no proof that it has no more.
         let put_here = !own.is_empty() || empty && others.is_empty();
         let names = own.union(&others).map(|name| name.to_string()).filter(|name| *name != list);
