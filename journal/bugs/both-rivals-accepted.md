@@ -8,13 +8,13 @@ cancelled the other plan for good, so the remaining tasks never ran.
 
 **Fix.** If a term's base has votes for several rivals, no node backs or counts any of them until one is known to be accepted, or until two
 [sweeps](../decisions/sweeps.md) have passed. Every node then knows the new term, so the old votes can carry nothing more, and any acceptance has been heard of.
-The plan with the most voters goes on. Within a term, only that term's votes decide who gives way.
+The plan with the greatest id goes on. Within a term, only that term's votes decide who gives way.
 
 An earlier fix stays, for fleets in which both are accepted already: the plan with the greatest id then goes on.
 
 **Tests.** `a_new_term_accepts_no_rival_of_what_the_old_one_has` and the two after it, in crates/core/tests/nodes/standing/rivals.rs. All three failed before the fix.
 
-**Cost.** Such plans [wait](rivals-wait-for-absent-rover.md) for every node that is not retired. A witness that restarts begins its two sweeps again. `why` does not name this wait.
+**Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not retired. A witness that restarts begins its two sweeps again. `why` does not name this wait.
 
-**What it leaves.** Argued, and not run: the only node that knows of an acceptance may lose its disk, or be retired, before the sweeps. The other plan can then win, if it has at least as many known voters.
+**What it leaves.** Argued, and not run: the only node that knows of an acceptance may lose its disk, or be retired, before the sweeps. The other plan can then win, if it has the greater id.
 The nodes that remain cannot tell this from a history in which neither was accepted, as in [K9](k9-split-votes.md), so the only other choice is to accept neither for good.

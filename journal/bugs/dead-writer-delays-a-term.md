@@ -1,6 +1,6 @@
 # A destroyed witness that wrote letters delays the next term by a sol
 
-**Open.** No fix was tried. Nothing is lost, but saved results wait to be accepted.
+Nothing was lost, but saved results waited to be accepted.
 
 **Found by** swarm seed 3000740039, which a model traced. Seven nodes are all linked for 21 hours, and no term opens.
 Rover-4 has made the sixteenth proposal in a row. All living members have answered it, but it asked three starts that have ended. Its turn is over, and nobody proposes again.
@@ -8,7 +8,18 @@ Rover-4 has made the sixteenth proposal in a row. All living members have answer
 **Cause**, read in `weigh_proposal`. The pause after another node's proposal doubles with each attempt. It stops at 68 minutes, or at four times the age of the freshest news by letter of any party, up to a sol.
 Rover-2 was last heard by letter, and then destroyed. Once all others are linked it is the only such party, and its news only grows older.
 
-**Test.** `linked_witnesses_accept_soon_though_one_that_wrote_letters_is_destroyed` is expected to fail. Its five survivors accept 17 hours after they meet, which is a day after their last letters.
-With the sixth alive, they accept within the test's six hours.
+**Fix.** Only the letters of parties that are present count.
 
-**Likely fix.** Leave letters out of the pause if the linked nodes are enough to open a term. [Rival terms by letter](rival-terms-by-letter.md) must still settle.
+**Test.** `linked_witnesses_accept_soon_though_one_that_wrote_letters_is_destroyed`. Its five survivors used to accept 17 hours after they met, and now do within its six.
+
+**A failed attempt.** The pause was capped by the time within which a quorum had been heard. That test passed, but [the two sides of a letter link](rival-terms-by-letter.md) no longer settled.
+
+## Open: a wrong clock has the same effect
+
+In seed 3002751057, the node whose turn it was had a wall clock that was a day ahead. Every letter looked a day old, so it left a proposal alone for a sol, and all others waited for it.
+
+`witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock` is expected to fail. It takes 27 hours with one of its six clocks wrong, against 3 to 6 with any other.
+
+**A failed attempt.** The letters' age was left out if the proposer's start had ended, as it had in the seed. The test still failed, so that was not kept.
+
+**Likely fix.** Time a letter's round trip on the node's own clock, and cap the age by that.

@@ -174,3 +174,28 @@ fn witnesses_that_have_opened_a_term_outlast_the_retirement_of_two() -> Outcome 
     assert!(accepts(&mut world));
     Ok(())
 }
+
+/// As in seed 1000750159. The second loss comes two days after the first, before any plan.
+#[test]
+fn rovers_open_the_default_panel_whose_only_lander_they_never_met() -> Outcome {
+    let plan = "name = 'p'\n[[tasks]]\nname = 't'\nkind = 'work'\nruntime = '1s'\n\
+                output_size = '1 kB'\ndeadline = '1h'";
+    let submit = "[[submit]]\nat = '50h'\nnode = 'rover-2'\nplan = 'p.toml'";
+    for is_retired in [true, false] {
+        let script = Script::new().rovers(6, "1 GB").landers(1).file("p.toml", plan);
+        let mut world = script.with(submit).start();
+        let [first, lander] = world.ids(["rover-1", "lander-1"]);
+        let rovers = Vec::from_iter(world.scenario().fleet.ids().filter(|&it| it != lander));
+        world.inject(lander, FaultKind::Destroy);
+        world.connect_all(&rovers, FAST);
+        world.run_for(HOUR)?;
+        if is_retired {
+            world.command(first, Command::Retire(lander))?;
+        }
+        world.run_until(48 * HOUR)?;
+        world.inject(first, FaultKind::Destroy);
+        world.run_until(56 * HOUR)?;
+        assert!(world.audit().is_final("t"), "retired: {is_retired}");
+    }
+    Ok(())
+}

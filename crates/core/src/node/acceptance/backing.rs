@@ -4,15 +4,20 @@
 //! own can never have. Any two majorities share a member, so only one plan gets a first acceptance.
 //!
 //! A new term keeps to the plan that had votes before it. If several had, they *contend*: an absent node
-//! may have accepted any of them, so none is backed until [sweeps](crate::sync::sweeps) show that none has.
-//! A node that has signed knows the new term, and counts the old votes no more.
+//! may have accepted any of them. The greatest is backed once it is known that no other was accepted.
+//! The members of the [`ended`] terms can often tell. Otherwise [sweeps](crate::sync::sweeps) do: a node
+//! that has signed knows the new term, and counts the old votes no more.
+
+mod ended;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::ended::Ended;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::task::{TaskCell, Vote, is_result};
-use crate::ledger::terms::Term;
+use crate::ledger::terms::{PanelId, Term};
 use crate::node::access::AcceptanceMut;
+use crate::sync::is_scoped;
 use crate::sync::sweeps::Ticket;
 
 /// What this node may do for a plan's results.
@@ -26,8 +31,12 @@ pub(super) enum Backing {
 /// A plan, and the nodes that have voted for any result of it.
 type Side = (PlanId, BTreeSet<NodeId>);
 
-/// Each set of contenders, with a ticket from when this start first knew them to contend.
-pub(super) type Contests = BTreeMap<BTreeSet<PlanId>, Ticket>;
+#[derive(Default)]
+pub(super) struct Contests {
+    /// Each set of contenders, with a ticket from when this start first knew them to contend.
+    tickets: BTreeMap<BTreeSet<PlanId>, Ticket>,
+    ended: BTreeMap<PanelId, Ended>,
+}
 
 impl AcceptanceMut<'_> {
     pub(super) fn backing(&self, plan: PlanId, term: Option<&Term>) -> Backing {
@@ -84,29 +93,47 @@ impl AcceptanceMut<'_> {
         all().filter(|&id| best.is_some() && claim(id) == best).collect()
     }
 
-    /// After the sweeps every member knows the same votes, and later ones only add to the winner's.
+    /// It depends on nothing but the contenders, so members agree on it however each came to know.
     fn winner(&self, contenders: &BTreeSet<PlanId>) -> Option<PlanId> {
-        if contenders.len() == 1 {
-            return contenders.first().copied();
-        }
-        self.acceptance
-            .contests
-            .get(contenders)
-            .filter(|&&it| self.cx.sync.sweeps.has_passed(it))?;
-        contenders.iter().copied().max_by_key(|&id| (self.side(id, |_, _| true).1.len(), id))
+        let Contests { tickets, ended } = &self.acceptance.contests;
+        let &greatest = contenders.last()?;
+        let ended = ended.get(&self.panel_of(greatest));
+        let is_out = |&plan: &PlanId| ended.is_some_and(|it| it.rules_out(plan));
+        let is_swept =
+            tickets.get(contenders).is_some_and(|&it| self.cx.sync.sweeps.has_passed(it));
+        (is_swept || contenders.range(..greatest).all(is_out)).then_some(greatest)
     }
 
-    /// Asks for the sweeps that contenders wait for, and votes once those have passed.
+    fn panel_of(&self, plan: PlanId) -> PanelId {
+        PanelId::of(&self.plans[&plan].header.witnesses)
+    }
+
+    /// Tells whether this start should answer the new term, so that contenders need not wait for sweeps.
+    pub(super) fn note_ended_terms(&mut self, panel: PanelId) -> bool {
+        // In a large fleet, answers travel without their plans' votes.
+        if self.cx.sync.is_scoped() || is_scoped(&self.cx.fleet, &self.cx.limits) {
+            return false;
+        }
+        let ended = self.acceptance.contests.ended.entry(panel).or_default();
+        let ledger = &self.cx.ledger;
+        ledger.terms(panel).is_some_and(|terms| ended.note(terms, self.cx.start, ledger))
+    }
+
+    /// Asks for the sweeps that contenders may need, and votes once there is a winner.
     pub(super) fn review_contests(&mut self, plans: Vec<PlanId>) {
         for plan in plans {
-            let contenders = self.contenders(plan);
+            let (contenders, panel) = (self.contenders(plan), self.panel_of(plan));
             if contenders.len() < 2 || self.plans.is_carried(plan) || self.plans.is_outvoted(plan) {
                 continue;
             }
-            let sweeps = &mut self.cx.sync.sweeps;
-            let ticket =
-                *self.acceptance.contests.entry(contenders).or_insert_with(|| sweeps.ask());
-            if sweeps.has_passed(ticket) {
+            let Contests { tickets, ended } = &mut self.acceptance.contests;
+            tickets.entry(contenders.clone()).or_insert_with(|| self.cx.sync.sweeps.ask());
+            if let Some(ended) = ended.get_mut(&panel) {
+                for &plan in &contenders {
+                    ended.review(plan, panel, self.cx.start, &self.cx.ledger);
+                }
+            }
+            if self.winner(&contenders).is_some() {
                 self.count_votes(plan, 0..self.plans[&plan].header.tasks);
             }
         }

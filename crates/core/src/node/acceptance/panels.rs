@@ -13,7 +13,7 @@ use crate::ledger::values::next_revision;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::AcceptanceMut;
 use crate::sync::is_scoped;
-use crate::time::{Millis, SECOND, SOL};
+use crate::time::{HOUR, Millis, SECOND, SOL};
 
 /// How long each member leaves the one before it to end a stall, when enough are linked to do so.
 const TURN: Millis = 2 * SECOND;
@@ -35,7 +35,8 @@ pub struct Panels {
     due: BTreeMap<PanelId, Millis>,
     /// See [`Choosing::restless`]. None leaves it, or a term would change just because time had passed.
     restless: BTreeSet<NodeId>,
-    has_standing: bool,
+    /// When to look again for the default panels that this node sees to, on the local clock.
+    defaults_due: Millis,
     /// Nothing has happened to a handover since this node last looked at it.
     has_signed: bool,
 }
@@ -65,6 +66,8 @@ struct Panel {
     stays_until: Millis,
     /// Since when the members that are linked here could open a term, but not accept in this one.
     stalled_since: Option<Millis>,
+    /// Rivals may wait for word that this start votes no more in a term that has ended.
+    owes_answer: bool,
 }
 
 /// Which start to expect of a node that is out of reach, and has not answered the highest term.
@@ -139,7 +142,9 @@ impl Panel {
 
 impl AcceptanceMut<'_> {
     pub fn terms_changed(&mut self, id: PanelId) {
+        let owes_answer = self.note_ended_terms(id);
         let panel = self.acceptance.panels.touch(id);
+        panel.owes_answer |= owes_answer;
         if !self.cx.sync.is_scoped() {
             // One that is taken back joins again.
             let is_filed = |plan| self.cx.ledger.is_filed(ShardKey::Header(plan));
@@ -183,8 +188,8 @@ impl AcceptanceMut<'_> {
     /// Every change of the ledger must have been reacted to, or an answer could leave out a plan.
     pub fn review_panels(&mut self) {
         // Only a panel that has a term can replace a lost witness, so this one waits for no plan.
-        if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_standing, true)
-        {
+        if self.cx.caught_up() && self.acceptance.panels.defaults_due <= self.cx.now {
+            self.acceptance.panels.defaults_due = self.cx.now + HOUR;
             for witnesses in self.selection().own_default_panels() {
                 self.acceptance.panels.add(witnesses);
             }
@@ -228,6 +233,9 @@ impl AcceptanceMut<'_> {
             panel.highest = (highest, self.cx.now);
         }
         self.drop_spent_testimony(id, panel);
+        if terms.proposed.is_empty() && std::mem::take(&mut panel.owes_answer) {
+            self.write_answer(id, panel, &terms);
+        }
         // What an old disk says before its node has met anyone would only unsettle the others.
         if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
             return;
@@ -329,6 +337,8 @@ impl AcceptanceMut<'_> {
         circle: Option<&Circle>,
     ) -> (Option<(Terms, Candidacy)>, Option<Millis>) {
         let mailed = terms.parties().into_iter().filter(|&node| self.cx.postmark(node).is_some());
+        // The last letter of a node that has since fallen silent says nothing of a round trip.
+        let mailed = mailed.filter(|&node| attendance.present(node).is_some());
         let age = mailed.filter_map(|node| self.cx.age_of_news(node, self.cx.now)).min();
         let by_letter = age.unwrap_or(0).min(SOL / 4) * AGES_A_PAUSE;
         let longest = by_letter.max(TURN << MOST_DOUBLINGS);
@@ -399,16 +409,21 @@ impl AcceptanceMut<'_> {
 
     /// Answers the highest proposal, or else makes this start known if the highest term lacks it.
     fn answer(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
-        let (highest, last) = (terms.highest(), self.cx.ledger.answer(id, self.cx.me));
-        let to = highest.map(|term| term.id);
-        let is_asked = !terms.proposed.is_empty();
         let is_known = |seated: StartId| seated == self.cx.start;
-        let is_owed = match highest {
-            Some(term) if is_asked => term.proposer != self.cx.start,
+        let is_owed = match terms.highest() {
+            Some(term) if !terms.proposed.is_empty() => term.proposer != self.cx.start,
             Some(term) => !term.start_of(self.cx.me).is_none_or(is_known),
             None => true,
         };
-        if !is_owed || last.is_some_and(|last| (last.by, last.to) == (self.cx.start, to)) {
+        if is_owed {
+            self.write_answer(id, panel, terms);
+        }
+    }
+
+    fn write_answer(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
+        let (to, is_asked) = (terms.highest().map(|term| term.id), !terms.proposed.is_empty());
+        let last = self.cx.ledger.answer(id, self.cx.me);
+        if last.is_some_and(|last| (last.by, last.to) == (self.cx.start, to)) {
             return;
         }
         let mut testimony = is_asked.then(|| terms.testify(panel.findings(&self.cx.ledger)));

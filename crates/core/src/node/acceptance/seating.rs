@@ -122,7 +122,7 @@ impl Attendance {
         seen.start.is_some() && !seen.is_retired && (seen.is_linked || is_recent)
     }
 
-    fn present(&self, node: NodeId) -> Option<StartId> {
+    pub fn present(&self, node: NodeId) -> Option<StartId> {
         self.nodes.get(&node).filter(|seen| self.is_present(seen))?.start
     }
 

@@ -80,14 +80,15 @@ impl Selection<'_> {
     }
 
     /// The default panels whose first term this node sees to. A team's rovers see to its panel, and
-    /// the landers to any other that has one.
+    /// the landers to any other, unless all of them are lost.
     pub(super) fn own_default_panels(&self) -> Vec<Vec<NodeId>> {
         let (me, fleet) = (self.cx.me, &self.cx.fleet);
         let is_lander = |node| fleet.role(node) == Role::Lander;
+        let is_lost = |node| self.cx.is_retired(node) || self.cx.suspects.is_suspect(node);
         let mut panels = fleet.panels_of(me);
         panels.retain(|panel| {
             let is_in_charge = is_lander(me)
-                || !panel.iter().copied().any(is_lander)
+                || panel.iter().all(|&node| !is_lander(node) || is_lost(node))
                 || fleet.team_with_panel(panel).is_some();
             panel.len() > 1 && panel.contains(&me) && is_in_charge
         });

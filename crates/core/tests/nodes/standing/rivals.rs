@@ -306,3 +306,58 @@ fn one_of_two_rivals_goes_on_though_each_was_accepted_and_stopped_the_other() {
     bench.put(4, "late", "late");
     assert!(run_until(&mut bench, |it| accepted(it, 1) == 1), "both plans are stopped");
 }
+
+/// The fifth witness stays away until a term has opened without it. Node 5 stays away for good.
+fn tie_and_let_the_fifth_return(meanwhile: impl FnOnce(&mut Bench, [PlanId; 2])) -> Bench {
+    let (mut bench, plans) = submitted_apart();
+    regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    (0..32).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3]]));
+    let terms = bench.hosts[0].node.ledger().terms_of(plans[0]).unwrap();
+    assert_eq!(terms.opened().unwrap().start_of(NodeId(4)), None);
+    meanwhile(&mut bench, plans);
+    (0..8).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    bench.accepted.retain(|task, _| plans.contains(&task.plan));
+    bench
+}
+
+#[test]
+fn split_votes_wait_for_no_absent_node_that_had_no_seat() {
+    assert_eq!(tie_and_let_the_fifth_return(|_, _| ()).accepted.len(), 1);
+}
+
+/// It has voted for the lesser plan, which only node 5 knows to be accepted.
+#[test]
+fn a_witness_that_returns_with_an_old_disk_does_not_free_the_others() {
+    let (mut bench, plans) = submitted_apart();
+    let (lesser, backup) = (usize::from(plans[1] < plans[0]), bench.hosts[4].disk.clone());
+    regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    regroup(&mut bench, &[&[lesser, 5]]);
+    regroup(&mut bench, &[&[4, 5], &[0, 1, 2, 3]]);
+    let accepted = |it: &Bench| {
+        Vec::from_iter(it.accepted.keys().map(|task| task.plan).filter(|it| plans.contains(it)))
+    };
+    assert_eq!(accepted(&bench), [plans[lesser]]);
+    bench.restart(4, backup);
+    (0..32).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    assert_eq!(accepted(&bench), [plans[lesser]]);
+}
+
+#[test]
+fn no_order_of_meetings_and_restarts_lets_both_be_accepted() {
+    for seed in 0..12 {
+        let (mut bench, plans) = submitted_apart();
+        let mut rng = StdRng::seed_from_u64(seed);
+        regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+        for _ in 0..6 {
+            let (one, other): (Vec<_>, Vec<_>) = (0..NODES).partition(|_| rng.random_bool(0.4));
+            (0..rng.random_range(1..12)).for_each(|_| regroup(&mut bench, &[&one, &other]));
+            if rng.random_bool(0.3) {
+                let node = rng.random_range(0..NODES);
+                bench.restart(node, bench.hosts[node].disk.clone());
+            }
+        }
+        (0..8).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4, 5]]));
+        let accepted = bench.accepted.keys().filter(|task| plans.contains(&task.plan));
+        assert_eq!(accepted.count(), 1, "seed {seed}");
+    }
+}

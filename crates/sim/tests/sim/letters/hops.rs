@@ -110,11 +110,23 @@ fn accepted_soon_after_a_meeting_of(survivors: usize) -> u64 {
     audited(world).accepted
 }
 
-/// A known issue. The pause between proposals goes by the age of the dead node's last letter, as in
-/// seed 3000740039.
+/// The pause between proposals must not go by the age of the dead node's last letter.
 #[test]
-#[should_panic(expected = "results wait for a term")]
 fn linked_witnesses_accept_soon_though_one_that_wrote_letters_is_destroyed() {
     assert_eq!(accepted_soon_after_a_meeting_of(6), 10);
     assert_eq!(accepted_soon_after_a_meeting_of(5), 10, "results wait for a term");
+}
+
+/// A known issue, as in seed 3002751057. To a clock that is a day ahead, every letter looks a day old.
+#[test]
+#[should_panic(expected = "no term with")]
+fn witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock() {
+    for wrong in (0..6).map(NodeId) {
+        let mut world = row_with_restarts_every(2 * HOUR, 4 * DAY);
+        world.inject(wrong, FaultKind::ClockJump { by_ms: DAY as i64 });
+        world.run_for(10 * MINUTE).unwrap();
+        world.inject(wrong, FaultKind::Crash { lasting: MINUTE });
+        let is_accepted = |world: &Simulation| world.audit().was_accepted("out/1");
+        assert!(world.wait_for(12 * HOUR, is_accepted).unwrap(), "no term with {wrong:?} ahead");
+    }
 }

@@ -1,0 +1,47 @@
+# Split votes on two plans of one file wait for the witnesses
+
+## The problem
+
+After [both rivals were once accepted](../bugs/both-rivals-accepted.md), a new term that found votes for both backed neither until two sweeps had passed.
+So one rover that never had a seat could hold a plan up until it was retired. `split_votes_wait_for_no_absent_node_that_had_no_seat` shows that: all five witnesses are in touch, and accepted nothing.
+
+## What no rule can spare
+
+Two of five witnesses vote for plan A, and two for B. Each pair sends its votes toward the fifth, and the links fail before any reply. If only A's arrived, the fifth has voted for A, and a node beside it has accepted A. If only B's arrived, the same holds for B.
+The four have had the same events in both histories. Whichever plan they back is a second accepted plan in one of them. So they must wait for the fifth.
+
+If the fifth comes back as another start, its disk may be older than that vote, and any absent node may have the acceptance. If it is retired, it cannot say whom it told. Then every node must be heard.
+
+## The rule
+
+The contender with the greatest id goes on once no other can have been accepted. That is known after two sweeps, as before. It is now also known when, in each term that has ended, the other's voters and the unheard seats together lack a majority.
+
+- A seat is heard when its own start has answered a later term. It then votes no more in the old one, and its votes have come before its answer. A member that was away writes such an answer when it learns of the new term.
+- A base does not list the terms that it ended. A start that has seen each term proposed before it opened knows them, since a proposal travels with all that it must end.
+- The winner used to be the plan with most voters. A node that stops waiting early may not know every voter, and two nodes could then pick different plans. The id is the same for all.
+
+## Options
+
+None of those that lost was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep the old term until the absent witness is back | A destroyed witness would keep its seat for every plan of the panel |
+| Store the ended terms in the base | It would outlast restarts, but changes a stored type. A restart often spoils the proof anyway, by ending a seat's start |
+| Let one seat choose the plan before the others vote | It ends all ties, but no node knows that a plan has a rival. So every plan's first result would wait for that seat |
+| Accept a task in both plans if its bytes are equal | The first acceptance decides for the whole plan, whose later tasks may differ |
+| Show that the votes never left the group | See below |
+
+## Where the wait is still wider than the proof
+
+- **Votes that never left.** The proof needs votes that were sent toward an absent node. In [the script](../../tests/bugs/rivals-wait-for-absent-rover/README) none were, so a safe rule could go on.
+  Every node that has the votes would have to void them in their cells, and then publish whom it has sent anything since it first had them. That takes a new kind of vote and a new shard, and helps only a group that has met nobody since the plan began.
+- **The lesser plan may have a majority.** If the returning witness has voted for it, without knowing enough to decide, that plan could go on. The others wait for sweeps, since all must agree on the winner.
+- **A witness that has restarted** has forgotten the ended terms, and votes only after sweeps or an acceptance.
+- **In a fleet of over 128 nodes,** answers can get ahead of votes, so only sweeps count.
+
+## Cost
+
+A plan's majority is no longer preferred. That matters only if a witness decided alone, was retired without being heard, and lives. With a tie, the old rule had the same gap.
+
+The tests are in crates/core/tests/nodes/standing/rivals.rs.
