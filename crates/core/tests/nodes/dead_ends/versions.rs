@@ -68,3 +68,19 @@ fn the_word_of_its_submitter_counts_or_that_of_a_home_which_had_it_or_is_left_al
         assert_eq!(stages(&bench, id), [Stage::Failed], "{case}");
     }
 }
+
+/// As in seed 2301980049. Nobody takes over so old a plan.
+#[test]
+fn the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let id = bench.submit(5, &plan(0..4, vec![on(2, block("t", 1, &["go"], false))]));
+    (0..60).for_each(|_| pass_hours(&mut bench));
+    set_version(&mut bench, "3", false);
+    restart_all(&mut bench);
+    bench.link_all();
+    isolate(&mut bench, 5);
+    bench.command(0, Command::Retire(NodeId(5))).unwrap();
+    pass_hours(&mut bench);
+    assert_eq!(stages(&bench, id), [Stage::Failed]);
+}
