@@ -288,3 +288,49 @@ fn a_restarted_rover_fetches_a_frame_that_it_evicted() -> Outcome {
         panic!("the frame was never evicted");
     })
 }
+
+/// As in seed 2301980115. Three links come back for good after twelve days, as a shorter way ends.
+#[test]
+fn a_fetch_takes_links_that_were_gone_for_days_and_are_back() -> Outcome {
+    let mut world = Script::new().rovers(2, "1 GB").landers(3).start();
+    let way = world.ids(["lander-1", "rover-1", "rover-2", "lander-3"]);
+    let [source, keeper, reader] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    world.connect(source, keeper, FAST);
+    world.connect(source, reader, FAST);
+    way.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    world.run_for(HOUR)?;
+    way.windows(2).for_each(|pair| world.cut(pair[0], pair[1]));
+    world.run_for(12 * 24 * HOUR)?;
+    world.cut(source, reader);
+    world.put_now(source, "map", 30 * MB)?;
+    way.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    world.run_for(HOUR)?;
+    world.command(reader, Command::Pin { names: vec!["map".into()], node: reader, keep: true })?;
+    let has_come = |world: &Simulation| holders(world, "map").contains(&reader);
+    assert!(world.wait_for(3 * 24 * HOUR, has_come)?, "it waits for the way that has ended");
+    audited(world);
+    Ok(())
+}
+
+/// The middle one of three rovers has saved so many frames of its own on the last, which has room.
+/// The first has none for copies of those.
+fn saves_beyond_a_rover_with(frames: u32) -> bool {
+    let last = "[[node]]\nname = 'hauler'\nrole = 'rover'\nstorage = '64 GB'\nslots = 1";
+    let keys = format!("storage = '1 GB'\nslots = 1\nproduces = '200 MB'\n{last}");
+    let mut world = Script::new().nodes("rover", 2, &keys).start();
+    let [far, middle, roomy] = world.ids(["rover-1", "rover-2", "hauler"]);
+    put_many(&mut world, middle, "own", frames);
+    world.connect(middle, roomy, FAST);
+    world.run_for(HOUR).unwrap();
+    let names = put_many(&mut world, far, "far", 14);
+    world.connect(far, middle, FAST);
+    world.wait_for(96 * HOUR, |world| names.iter().all(|it| world.audit().was_saved(it))).unwrap()
+}
+
+/// As in seed 1000750102.
+#[test]
+#[should_panic(expected = "raw data is not saved")]
+fn known_issue_raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve() {
+    assert!(saves_beyond_a_rover_with(5));
+    assert!(saves_beyond_a_rover_with(14), "raw data is not saved");
+}
