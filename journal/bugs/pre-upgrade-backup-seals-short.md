@@ -20,3 +20,4 @@ The test of a used fleet of 0.5.0 copies its stores, and so was taken for a rest
 **Open.** Take a rover that stops on 0.5.0 and is upgraded a day later. Take another that is upgraded at once, gives a frame to a node that then leaves, and is rolled back to a snapshot a day later.
 Both have the same bytes and file times, and hear the same from their peers. So either the first waits for absent nodes, against promise 4, or the second seals short.
 A copy without times that takes over 20 ms for that one small file passes too. `a_seal_waits_after_a_restore_that_passes_for_the_upgrade` is expected to fail.
+A seal [with its count](../decisions/seals-wait-for-evidence.md#a-count-ends-both-the-wait-and-the-doubt) is refused in the second history, and not in the first.

@@ -74,7 +74,7 @@ Seed 3077100054 shows the same at d5aee4c0: all nine runs of a task are recorded
 `check_purged` goes by names. It objects if one pack with a name was deleted everywhere, and another pack with that name stays.
 
 - **3002900103.** After rot, rover-2 moved a sound dataset into a new pack. The old pack was deleted, and the new one rests on lander-1 and rovers (seen). Released raw data goes only once no rover is its keeper.
-  The fleet has one lander, but the check counts its relay as a second (read). It should leave relays out. The seed has since shifted, and the check is unchanged in this.
+  The fleet has one lander, but the check counts its relay as a second (read). Where relays make up the two, the check now objects only to a pack that was itself deleted everywhere.
 - **2001203414.** Lander-2 took a pin at 21,639 s, met rover-2, and was rolled back to before the pin. Five seconds after meeting rover-2 again, it moved the dataset into a new pack (seen).
   So the pin had come back, while the audit counts no pin whose node has lost its disk (read). Taking any pin that every node knows as a hold passes the seed, but a second model rejected that, since a pin that wrongly outlived its unpin would pass too. The check is unchanged.
 
@@ -85,14 +85,14 @@ The other two seeds give the same refusal. A case now expects it, if its scenari
 
 ## Seeds that fail at d41eeb1d or later
 
-A model traced these. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift. Seeds 2301960166 and 3000740039 still fail.
+A model traced these. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift. Seed 2301960166 still fails.
 
 | Seed | What fails | Fault of | State |
 | --- | --- | --- | --- |
 | 2300730354, 2000730291 | A recount finds all inputs of a task present, and the count does not | The check | Replaced |
 | 2301730057 | A `verify` task gets no second run in four days | The product | [Fixed](travelled-token-gets-no-second-run.md) |
 | 2301960306 | An input does not cross a small lander in four days | The product | [Open](input-does-not-cross-full-lander.md) |
-| 3000740039 | No term opens in a calm of 21 hours | The product | [Open](dead-writer-delays-a-term.md) |
+| 3000740039 | No term opens in a calm of 21 hours | The product | [Fixed](dead-writer-delays-a-term.md) |
 | 2301960166 | An accepted output that is sent on request does not count as saved | The case | Unchanged |
 | 3002730363 | Raw data is not saved in a group of three rovers and two relays | Likely the product | Likely [fixed](raw-data-unsaved-beside-full-relay.md) |
 | 3002730079 | Two terms are live after the calm, and one node of eleven differs from the rest | Not traced | No test |
@@ -105,3 +105,38 @@ A model traced these. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 ha
 - **3002730363.** Seen: the fleet has no archive, and the other two rovers have no room for a frame of 40 MB. Relay-1 holds 244 of its 400 MB, so the frame would take it over five eighths.
   That limit has since been lifted for such fleets. The seed was not run just before and after that change.
 - **3002730079.** It differs from 3000740039, in which all nodes hold the same terms.
+
+## Seeds that failed at 0f3dc7a0 or be076b66
+
+A model traced these at a297af90, whose nodes act as those of be076b66. None is a loss of data, or a wrong answer of the product.
+
+| Seed | What fails | Fault of | State |
+| --- | --- | --- | --- |
+| 2300750175 | A wrong result that no fault explains | The audit | Fixed |
+| 1000750159 | A default panel never gets a term | The product | Fixed |
+| 2301980049 | A task stays `failing` | The product | Fixed |
+| 2301980115 | An input waits for a link that has ended | The product | Fixed |
+| 3002750095 | Released data stays on rovers | The check | Replaced, as for 3002900103 |
+| 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | Open |
+| 3002751057 | No term opens in a calm of 12 hours | The product | [Open](dead-writer-delays-a-term.md#open-a-wrong-clock-has-the-same-effect) |
+| 3002751096 | Saved results wait for a term | [A stated limit](#witnesses-restart-faster-than-letters-travel) | Open |
+| 2000750200 | A sound task is given up | [A known issue](#every-confirming-run-is-lost) | Open |
+| 3000750069 | A term is being changed as the calm ends | The case | Unchanged |
+| 2300750019 | Nothing: it passes, which may be only a shift | Not traced | No test |
+
+- **2300750175.** Seen: rover-4 ends a task of a new revision at 17,406.919 s under a `wrong-results` fault, and tells of that plan's tokens at 17,407.003 s. The audit dropped the run, since it did not know the plan.
+  It now keeps such runs, and also results that are stored in that time. A fault still explains only a run on its own node and in its own time.
+  Showing the audit the plan as its first job starts would be simpler. But a crash can still undo the plan then, and the tasks that it replaces would be excused.
+- **1000750159.** Seen: the only lander is destroyed after 21 minutes, and a calm of 21 hours follows. Only landers opened a default panel's first term ahead of its first plan, so the panel had none when a second witness was destroyed.
+  Its rovers now do, once its landers are retired, overdue or silent. `rovers_open_the_default_panel_whose_only_lander_they_never_met` failed before.
+- **2301980049.** Seen: the node that submitted a plan and was its home is destroyed 23 days later, and a task is left `failing` without one vote. Read: witnesses take a task for stranded only on the word of its submitter or a home, and nobody takes over so old a plan.
+  They now judge alone once all of those are gone. `the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone` failed before. At 0f3dc7a0 this seed was reported for a task without a result.
+- **2301980115.** Seen: two links have been up for four days, and their nodes still publish mean waits of 63 and 41 hours, for gaps of many days before. So a link that ended four days ago counts as the shorter way.
+  A gap now counts for at most 48 hours once its link is back. `a_fetch_takes_links_that_were_gone_for_days_and_are_back` failed before. Links with shorter gaps are judged as they were.
+- **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left.
+- **1000750102.** Seen: rover-5's only neighbour has 28 MB beyond its reserve, and a frame has 40. The rover behind that has 929 MB. Read: the middle one can delete its own data only once two others have it, and takes no unsaved pack into its reserve, even to pass it on.
+  In 3002740249 the middle rover answers `NoRoom` too, with an archive behind it; at 0f3dc7a0 that seed was reported for released data. No fix was built. Lending the reserve risks refusing the instrument's data if the link onward then ends,
+  since the copy could not be deleted. That is the choice of [the relay](raw-data-unsaved-beside-full-relay.md), where opening the room failed. `known_issue_raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve` is expected to fail.
+- **3002751096.** Seen: most witnesses restart every two to three hours, and are several hops of 24 minutes apart. The term's number passes 160.
+- **2000750200.** Seen: all the task's runs are recorded as failed or lost, each under another start, on three rovers. Three witnesses have voted to give it up. Its runs were not traced one by one.
+- **3000750069.** Seen: the witnesses stand in a row that a letter crosses in 96 minutes, so a term takes 2.7 hours to open. Two open in the calm, each with more members, and a third is under way as it ends. The calm does not allow for the fleet's width.
