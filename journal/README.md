@@ -98,6 +98,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Scheduling by prices](decisions/prices.md)
 - [Several outputs: each is an ordinary task](decisions/several-outputs.md)
 - [Sleep and energy](decisions/sleep-and-energy.md)
+- [Split votes on two plans of one file wait for the witnesses](decisions/rivals-wait-for-witnesses.md)
 - [Splitting the node](decisions/splitting-the-node.md)
 - [Standing plans](decisions/standing-plans.md)
 - [Starting on an old store](decisions/starting-on-an-old-store.md)
