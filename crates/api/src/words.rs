@@ -42,6 +42,10 @@ pub fn loss(node: &str, packs: u32) -> String {
     )
 }
 
+/// What ends a node's second runs, unless its log names another cause.
+pub const HOW_TO_BE_SURE: &str =
+    "as root, or with `AmbientCapabilities=CAP_BPF CAP_PERFMON` as the shipped unit does";
+
 pub const REGIONAL_LOSSES: &str =
     "This node may not know of packs that were lost in distant basins; ask a lander there.";
 

@@ -111,8 +111,7 @@ impl Jobs {
         let slots = handle.fleet().node(handle.start().node).slots as usize;
         let runner = Arc::new(runner);
         if slots > 0 && handle.fleet().kinds.values().any(|kind| kind.command.is_some()) {
-            let runner = runner.clone();
-            runtime.spawn_blocking(move || tell_whether_sure(&runner));
+            runtime.spawn(tell_whether_sure(handle.clone(), runner.clone()));
         }
         runtime.spawn(checkpoints::sweep(handle.clone()));
         let slots = Arc::new(Semaphore::new(slots));
@@ -204,17 +203,16 @@ impl Jobs {
     }
 }
 
-fn tell_whether_sure(runner: &Runner) {
-    match runner.doubt() {
-        Ok(None) => tracing::info!(
-            "tasks write to memory here; each takes a second run unless its kind has `checks_writes = true`"
-        ),
-        Ok(Some(cause)) => tracing::warn!(
-            %cause,
-            "runs here are unsure even of their writes; each takes a second unless its kind has `checks_writes = true`"
-        ),
+async fn tell_whether_sure(handle: Handle, runner: Arc<Runner>) {
+    let doubt = on_disk(u64::MAX, move || runner.doubt()).await;
+    match &doubt {
+        Ok(None) => tracing::info!("runs here are sure"),
+        Ok(Some(cause)) => tracing::warn!(%cause, "runs here are unsure, so scripts run twice"),
         Err(error) => tracing::warn!(%error, "cannot tell whether runs here will be sure"),
     }
+    let is_sure = matches!(doubt, Ok(None));
+    // It fails only if the node is stopping.
+    let _ = handle.change(move |node, _| node.note_sureness(is_sure)).await;
 }
 
 async fn screen_and_run(

@@ -72,6 +72,9 @@ pub struct Summary {
     pub amended: bool,
     /// What this run decided about basins and teams.
     pub grouping: Option<String>,
+    /// Whether a kind's program would run twice on a node that cannot make sure runs.
+    #[serde(skip)]
+    pub has_scripts: bool,
     pub warnings: Vec<String>,
 }
 
@@ -453,8 +456,11 @@ impl<'a> Deployment<'a> {
         let keyed = keyed?.into_iter().flatten().collect();
         let retired = record.nodes.iter().filter(|name| self.revoked.contains(name));
         let retired = retired.cloned().collect();
+        let has_scripts =
+            self.fleet.kinds.values().any(|it| it.command.is_some() && !it.checks_writes);
+        let nodes = self.settings.len();
         let Self { amended, grouping, warnings, .. } = self;
-        Ok(Summary { nodes: self.settings.len(), keyed, retired, amended, grouping, warnings })
+        Ok(Summary { nodes, keyed, retired, amended, grouping, has_scripts, warnings })
     }
 }
 

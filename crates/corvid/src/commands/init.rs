@@ -1,6 +1,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
+use corvid_api::words::HOW_TO_BE_SURE;
 use corvid_daemon::settings::Timestamp;
 use corvid_deploy::{Error, Request, node_dir};
 
@@ -105,6 +106,9 @@ pub fn run(args: Args) -> Outcome {
             Stdout,
             "Copy each new folder to its machine. Start its node with `corvid node FOLDER`."
         )?;
+        if summary.has_scripts {
+            writeln!(Stdout, "Scripts run twice unless you start it {HOW_TO_BE_SURE}.")?;
+        }
     }
     if summary.amended {
         writeln!(

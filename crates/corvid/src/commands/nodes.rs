@@ -95,6 +95,15 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             text.line(format!("{node} lacks the program of kind {kind}; see its log"));
         }
     }
+    let unsure =
+        Vec::from_iter(nodes.iter().filter(|it| it.unsure && !it.retired).map(|it| &it.node));
+    if !unsure.is_empty() {
+        text.line(format!(
+            "scripts run twice on {}; to end that, run a node {}, or see its log for another cause",
+            words::list(unsure),
+            words::HOW_TO_BE_SURE
+        ));
+    }
     for NodeStatus { node, letters, refused_letters, .. } in nodes {
         if let Some(Letters { carrier, open, sent, received, arrived_s, unconfirmed_bytes }) =
             letters

@@ -126,3 +126,21 @@ fn a_rover_low_on_power_hands_its_work_on_even_after_a_restart() {
     assert_ne!(basin.run("r1", "lineage mesh --json").json()["answer"]["node"], "r2");
     basin.until("r1", "nodes --json", |ran| node(&ran.json(), "r2")["slots"] == 0);
 }
+
+#[test]
+fn a_node_says_whether_its_scripts_run_twice_and_one_whose_bytes_vary_finishes_if_not() {
+    let nodes = "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 2";
+    let basin = Basin::with(&format!("{nodes}\n[kind.clock]\ncommand = ['date', '+%s%N']"));
+    let log = || basin.fleet.node("r1").log_tail();
+    basin.until("r1", "nodes", |_| log().contains("runs here are"));
+    if log().contains("runs here are sure") {
+        assert!(!basin.run("r1", "nodes").mentions("run twice"));
+        basin.submit("r1", "sol", &[("time", "clock", "")]).exits(0);
+        basin.run("r1", "wait sol --timeout 60s").exits(0);
+        let settings = basin.fleet.node("r1").dir().join("node.toml");
+        let text = std::fs::read_to_string(&settings).unwrap();
+        std::fs::write(settings, format!("sandbox = false\n{text}")).unwrap();
+        basin.restart("r1");
+    }
+    basin.until("r2", "nodes", |ran| ran.mentions("scripts run twice on r1")).says("CAP_BPF");
+}

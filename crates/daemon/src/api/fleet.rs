@@ -104,6 +104,7 @@ pub async fn nodes(
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
                 lacking: node.lacking_kinds(id).map(String::from).collect(),
+                unsure: node.is_unsure(id),
                 letters: handle.0.mail.letters(id, &correspondents),
                 refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),
             }

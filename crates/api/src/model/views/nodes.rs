@@ -53,6 +53,9 @@ pub struct NodeStatus {
     /// The kinds whose program it lacks, so that it leaves their tasks to others.
     #[serde(default)]
     pub lacking: Vec<String>,
+    /// It cannot tell that nothing disturbed a run, so a second run must confirm its scripts' results.
+    #[serde(default)]
+    pub unsure: bool,
     /// Only for a node with which the answering node exchanges letters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub letters: Option<Letters>,
