@@ -4,12 +4,11 @@
 
 **Cause.** Without namespaces or the sandbox, the warden learns that a try is at risk only from the calls that it sees. A call that a signal ends before that leaves no trace, and the program died of its first.
 
-**Fix.** A program without checkpoints that fails before the warden has seen any held call gets up to three more tries, which are watched alike.
-A first fix tried any failed program again unwatched. That [resumed a failed try](failed-run-resumes-and-is-accepted.md) and [missed refusals](retry-after-failure-is-unwatched.md).
+**Fix.** The kernel numbers a filter's held calls in turn. A helper under the same filter makes one before the task and one after, so a missing number shows every interrupted call.
+Such a try keeps no checkpoint, and is made again with no openings held up.
 
-**Test.** `a_call_that_is_interrupted_before_the_warden_sees_it_fails_no_task`, which interrupts the first try. `known_issues::a_run_fails_if_its_first_held_call_is_interrupted_in_every_try` shows that a run still fails if all four are hit.
+**What failed before.** A first fix tried any failed program again unwatched. That [resumed a failed try](failed-run-resumes-and-is-accepted.md) and [missed refusals](retry-after-failure-is-unwatched.md).
+A second guessed from the caller's signal handlers, and gave a program that failed unseen three more tries. It let a try count that ignored the error of its only call,
+and let the next try [resume the checkpoint of a distrusted one](../../tests/bugs/distrusted-try-leaves-its-checkpoint/README).
 
-**Cost.** On such nodes a program that fails before it writes any file is started four times in each run.
-
-**What is left.** A try counts if the program ignores that error and the warden sees none of its other calls. The run is unsure, so a wrong result takes the same race in two runs.
-`known_issues::a_try_counts_if_it_ignores_that_its_only_held_call_was_interrupted` shows it.
+**Tests.** `no_try_counts_whose_only_held_call_was_interrupted` and `none_is_kept_of_a_try_whose_held_call_was_interrupted`.

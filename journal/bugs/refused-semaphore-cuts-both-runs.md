@@ -11,5 +11,5 @@ A try that a signal could have disturbed is made again with no calls held up, wh
 
 **Tests.** `semaphores_work_alike_with_and_without_namespaces`, which failed before, and `a_run_gives_no_result_if_its_semaphores_cannot_be_served`.
 
-**Cost.** Without namespaces, `unlink` is held up too. A run that uses semaphores there gives no result if it keeps over 512 names, or if a process whose signals could interrupt such a call makes one.
-That includes a program that only probes, and handles `SIGALRM`, which had a result before. `known_issues::without_namespaces_a_process_that_handles_a_timer_gets_no_semaphore` shows it.
+**Cost.** Without namespaces, `unlink` is held up too. A run that uses semaphores there gives no result if it keeps over 512 names.
+A try in which a signal [did interrupt such a call](first-held-call-fails-task.md) starts again.

@@ -1,6 +1,6 @@
 # signal-interrupts-held-opening
 
-Such a run is now unsure, and takes a second: see [runs write to memory](../decisions/runs-write-to-memory.md).
+A run in which this happens [is known](first-held-call-fails-task.md), is unsure, and takes a second.
 
 **It is open.** A model read it in the fix for [suspension-cuts-accepted-output](suspension-cuts-accepted-output.md), which caused it.
 

@@ -1,5 +1,7 @@
 # Every script runs twice
 
+[The kernel reports signals](the-kernel-reports-signals.md) replaces this design. Second runs remain only on nodes that it cannot serve.
+
 ## The problem
 
 A run was sure unless a watcher saw something. Testers that are models found five gaps in the watchers, and two ways in which the tracer itself cut an output with no fault at all.

@@ -100,15 +100,3 @@ fn a_task_that_kills_its_node_is_set_aside_and_the_others_finish() {
     }
     assert!(deaths > 0);
 }
-
-/// It passes for as long as its bug shows.
-#[test]
-fn known_issue_a_script_that_stops_and_kills_its_own_young_step_is_taken_for_paused() {
-    let script = "for k in $(seq 20); do sleep 0.1 & kill -STOP $!; sleep 1; kill -KILL $!; done";
-    let basin = Basin::with(&format!(
-        "[[node]]\nname = 'r1'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1
-        [kind.k]\ncommand = ['sh', '-c', '{script}; wait']"
-    ));
-    basin.submit("r1", "p", &[("t", "k", "")]).exits(0);
-    basin.until("r1", "logs t", |ran| ran.mentions("could not carry it out"));
-}

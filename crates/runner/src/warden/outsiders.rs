@@ -4,6 +4,7 @@
 //! finds those of the others if they last until a check.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 
@@ -15,11 +16,14 @@ use crate::protocol::Order;
 
 pub const PAUSED: &str = "the run was paused, as by a frozen container, a suspended machine or SIGSTOP, \
     which may have cut its output; if no pause can, give the kind `suspendable = true`";
+/// A later try could be lost to the node's sleep, after which a new warden would begin the same way.
+const CHEAP_TO_REPEAT: Duration = Duration::from_secs(600);
 
 pub struct Outsiders<'a> {
     /// Or why there is none.
     sentry: Result<&'a Sentry, Doubt>,
     order: &'a Order,
+    began: Instant,
     had_steps: bool,
 }
 
@@ -30,15 +34,24 @@ impl<'a> Outsiders<'a> {
             Ok(sentry) => sentry.begin()?,
             Err(_) => _ = sys::take_stopped_child(),
         }
-        Ok(Self { sentry, order, had_steps: false })
+        Ok(Self { sentry, order, began: Instant::now(), had_steps: false })
     }
 
     /// Call it before the first process is reaped.
     pub fn check(&mut self, family: &[Process], leader: Pid) -> Result<(), Fault> {
         if let Ok(sentry) = self.sentry {
-            return sentry.signal(self.order.suspendable)?.map_or(Ok(()), |number| {
-                Err(Fault::Disturbed(format!("something outside the task sent it signal {number}")))
-            });
+            if let Some(number) = sentry.signal(self.order.suspendable)? {
+                let cause = format!("something outside the task sent it signal {number}");
+                return Err(Fault::Disturbed(cause));
+            }
+            // Only another try tells an outsider's `prlimit` from the program's own habit, which is a doubt.
+            // A checkpoint could carry the harm into that.
+            let can_repeat =
+                self.order.checkpoint.is_none() && self.began.elapsed() < CHEAP_TO_REPEAT;
+            if can_repeat && sentry.is_newly_altered(self.order.program.name())? {
+                return Err(Fault::Disturbed("a limit or the cgroup of a step was changed".into()));
+            }
+            return Ok(());
         }
         if self.order.suspendable {
             return Ok(());

@@ -10,6 +10,7 @@ use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
 use crate::refusals::NO_NAMESPACES;
 use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
+use crate::watching::STOPS_ITS_STEP;
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
 pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
@@ -31,6 +32,15 @@ pub async fn without_a_sentry_a_step_that_no_check_finds_is_paused_unseen() {
 pub async fn paused_unseen() {
     let paused = with_unfound_step(async |_, step| pause(step, Duration::ZERO).await);
     assert_eq!(plain(paused.await), b"step\nlast\n", "this is no longer a known issue");
+}
+
+pub async fn without_a_sentry_a_script_that_stops_its_own_step_is_taken_for_paused() {
+    play("own-stop", "true");
+}
+
+pub async fn own_stop(rig: &Rig) {
+    let outcome = rig.sh(STOPS_ITS_STEP).await;
+    assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }
 
 pub async fn without_the_sandbox_descendants_survive_warden_and_keeper_together() {

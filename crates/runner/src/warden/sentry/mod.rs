@@ -8,7 +8,8 @@ mod btf;
 mod code;
 mod programs;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::os::fd::OwnedFd;
 use std::{fs, io};
 
@@ -27,6 +28,8 @@ pub struct Sentry {
     attached: Vec<(Program, OwnedFd)>,
     /// As the try began.
     misses: Cell<u64>,
+    /// The programs of which a process has had its limits or its cgroup changed.
+    altered: RefCell<HashSet<String>>,
 }
 
 impl Sentry {
@@ -51,7 +54,7 @@ impl Sentry {
             let link = program.attach(tracepoint).map_err(refused)?;
             attached.push((program, link));
         }
-        Ok(Self { shared, enrolment, attached, misses: Cell::new(0) })
+        Ok(Self { shared, enrolment, attached, misses: Cell::new(0), altered: RefCell::default() })
     }
 
     /// Forgets what it has seen, and watches the descendants of this process.
@@ -66,6 +69,12 @@ impl Sentry {
         let seen = self.shared.read()?;
         let mut sent = (0..).zip(&seen[SIGNALS..]).filter(|it| *it.1 != 0).map(|it| it.0);
         Ok(sent.find(|it| !(bears_pause && [SIGSTOP, SIGCONT].contains(it))))
+    }
+
+    /// Whether a process has had its limits or its cgroup changed, as none of this program had before.
+    pub fn is_newly_altered(&self, program: &str) -> io::Result<bool> {
+        let seen = self.shared.read()?;
+        Ok(seen[LOWERED] | seen[MOVED] != 0 && self.altered.borrow_mut().insert(program.to_owned()))
     }
 
     /// What may have disturbed the task, for all that the kernel can tell.
