@@ -110,6 +110,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Tasks' needs, and pre-emption](decisions/needs-and-preemption.md)
 - [The book of names](decisions/book-of-names.md)
 - [The console](decisions/console.md)
+- [The kernel reports signals](decisions/the-kernel-reports-signals.md)
 - [The main job, and the shape that it forced](decisions/main-job.md)
 - [The outlook](decisions/outlook.md)
 - [The output's name](decisions/the-outputs-name.md)
