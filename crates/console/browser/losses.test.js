@@ -266,3 +266,20 @@ browserTest("a task that waits behind another plan's failure is listed as stuck"
   await follow(page, "next");
   await page.getByRole("row", { name: /^map stuck/ }).waitFor();
 });
+
+browserTest("a node of a large fleet says that its counts of packs are regional", async (rig) => {
+  const landers = rovers(3).replaceAll("rover", "lander");
+  const [home, other] = await rig.init(rovers(130) + landers, ["rover-1", "rover-2"]);
+  const [{ address }] = await Promise.all([home, other].map((it) => rig.node(it)));
+  rig.corvid("retire", "rover-130", "--node", home);
+  const page = await rig.open(address);
+  for (const [tab, title] of [
+    ["Plans", "All plans"],
+    ["Fleet", "Longest silent first"],
+    ["Only one copy", "Across the fleet"],
+  ]) {
+    await follow(page, tab);
+    await page.getByText(title).first().waitFor({ state: "attached" });
+    await sees(page, "in distant basins; ask a lander there");
+  }
+});

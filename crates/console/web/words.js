@@ -38,7 +38,7 @@ export const STUCK = "waits behind a failed or cancelled task, or for lost data"
 
 /** What the counts of lost and unsaved packs leave out in a large fleet. */
 export const REGIONAL =
-  "In a fleet of over 128 nodes, this node may not count the packs of distant basins.";
+  "This node may not know of packs that are unsaved or lost in distant basins; ask a lander there.";
 
 /** Why the audit found a task late: a title, and what it means. */
 export const CAUSES = {

@@ -99,7 +99,7 @@ function deedsCard(deeds) {
 
 function aboutEdition({ edition_of }) {
   return h(
-    "p.warning",
+    "p.sentence",
     "This is only an edition, made from the inputs that had come. ",
     h("a", { href: href("plan", { id: edition_of }) }, "The full plan"),
     " still runs on all of them.",

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::bench::KIND;
+use crate::seals::cost::time_of;
 
 fn withdraw(bench: &mut Bench, node: usize, plan: PlanId) {
     order(bench, node, plan, Order::Withdraw { reason: "steep".into(), successor: None });
@@ -128,4 +129,26 @@ fn a_trace_that_follows_the_news_equals_a_fresh_one_and_its_counts_add_up() {
         }
     }
     assert_eq!(seen, [true; 3]);
+}
+
+#[test]
+fn tracing_a_large_revision_costs_no_more_beside_many_plans() {
+    const TASKS: u32 = 100_000;
+    let [few, many] = [1, 400].map(|others| {
+        let mut bench = Bench::new();
+        let file = |word: &str| {
+            let mesh = block("mesh", TASKS.into(), &["raw/{i}"], false);
+            plan(0..4, vec![BlockDef { args: vec![word.into()], ..mesh }])
+        };
+        let p = bench.submit(0, &file("old"));
+        bench.hosts[0].node.revise(bench.now, p, file("new")).unwrap();
+        for name in (0..others).map(|k| format!("other/{k}")) {
+            bench.submit(0, &small(&name, &[(&name, "", &["raw/1"])]));
+        }
+        let q =
+            bench.submit(0, &plan(0..4, vec![block("map", TASKS.into(), &["mesh/{i}"], false)]));
+        let node = bench.hosts[0].node.inspect(0);
+        time_of(|| assert_eq!(node.taint().count([(q, 0..TASKS)]).outdated, TASKS))
+    });
+    assert!(many < 4 * few, "{many} ns against {few}");
 }

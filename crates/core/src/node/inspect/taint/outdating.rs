@@ -12,7 +12,7 @@ use rangemap::{RangeMap, RangeSet};
 use super::alone;
 use crate::ids::{PlanId, TaskId};
 use crate::node::inspect::Inspector;
-use crate::plan::{Outdated, Plan, Prefixes, Versions};
+use crate::plan::{Outdated, Outline, Plan, Prefixes, Series, Versions};
 
 #[derive(Clone, Default)]
 pub(super) struct Outdating {
@@ -34,6 +34,45 @@ pub(super) struct NewPlans {
     /// All of these, and those that tell how their inputs stand.
     plans: BTreeMap<PlanId, Arc<Plan>>,
     rivals: BTreeSet<(PlanId, PlanId)>,
+}
+
+/// Finds the few plans that bear on one, since a question to [`Versions`] goes through all of its plans.
+struct Kinship<'p> {
+    plans: &'p BTreeMap<PlanId, Arc<Plan>>,
+    makers: Prefixes,
+    /// For each plan, those that replace or drop any of its tasks.
+    revisions: BTreeMap<PlanId, Vec<PlanId>>,
+}
+
+impl<'p> Kinship<'p> {
+    fn of(plans: &'p BTreeMap<PlanId, Arc<Plan>>) -> Self {
+        let (mut makers, mut revisions) = (Prefixes::default(), BTreeMap::<_, Vec<_>>::new());
+        for (&id, plan) in plans {
+            makers.insert(plan.outputs_outline(), id);
+            for (old, _) in plan.def().revision().into_iter().flat_map(|it| &it.replaces) {
+                revisions.entry(*old).or_default().push(id);
+            }
+        }
+        Self { plans, makers, revisions }
+    }
+
+    /// It has all versions of the plan's tasks, and the revisions that make its inputs.
+    fn versions(&self, plan: &'p Plan) -> Versions<'p> {
+        let around =
+            |outline: &'p Outline| outline.prefixes().flat_map(|it| self.makers.around(it));
+        let is_revision = |id: &PlanId| self.plans[id].def().revision().is_some();
+        let mut open = Vec::from_iter(around(plan.outputs_outline()));
+        open.extend(around(plan.inputs_outline()).filter(is_revision));
+        let mut found = BTreeMap::new();
+        while let Some(id) = open.pop() {
+            if let Some(kin) = self.plans.get(&id).filter(|it| found.insert(id, &***it).is_none()) {
+                open.extend(self.revisions.get(&id).into_iter().flatten());
+                let replaced = kin.def().revision().into_iter().flat_map(|it| &it.replaces);
+                open.extend(replaced.map(|it| it.0));
+            }
+        }
+        Versions::new(found.into_iter().collect())
+    }
 }
 
 fn all_of(plan: PlanId) -> Range<TaskId> {
@@ -68,14 +107,20 @@ impl Inspector<'_> {
         let matters = |&id: &PlanId| {
             known.replaced.overlaps(&all_of(id)) || known.outdated.overlaps(&all_of(id))
         };
-        // Its editions, rivals and revisions, or the plan of which it is one.
-        let namesakes = |plan: &Plan| plans.makers_under(plan.outputs_outline().prefixes());
         let makers = |plan: &Plan| plans.makers_under(plan.inputs_outline().prefixes());
-        let has_news = |plan: &Arc<Plan>| {
-            plan.def().revision().is_some()
-                || makers(plan).iter().chain(&namesakes(plan)).any(matters)
+        let sources = |id, plan: &Plan| {
+            let full = plan.def().edition().map(|it| it.of);
+            Vec::from_iter(
+                makers(plan).into_iter().chain(full).chain(plans.rivals(id)).filter(matters),
+            )
         };
-        if !new.iter().filter_map(|&id| self.plan(id)).any(has_news) {
+        let has_news = |&id: &PlanId| {
+            let plan = self.plan(id);
+            matters(&id)
+                || plan
+                    .is_some_and(|it| it.def().revision().is_some() || !sources(id, it).is_empty())
+        };
+        if !new.iter().any(has_news) {
             return Default::default();
         }
         let (mut touched, mut around) = (BTreeSet::new(), Vec::new());
@@ -83,9 +128,14 @@ impl Inspector<'_> {
         while let Some(id) = open.pop() {
             let Some(plan) = self.plan(id).filter(|_| touched.insert(id)) else { continue };
             let outputs = plan.outputs_outline().prefixes();
-            open.extend(outputs.flat_map(|prefix| known.readers.around(prefix)));
-            open.extend(namesakes(plan).into_iter().chain(plans.next_of_kin(id)));
-            around.extend(makers(plan).into_iter().filter(matters));
+            let readers = BTreeSet::from_iter(outputs.flat_map(|it| known.readers.around(it)));
+            let reads_it = |&it: &PlanId| {
+                !touched.contains(&it) && self.plan(it).is_some_and(|it| it.may_read_from(plan))
+            };
+            open.extend(readers.into_iter().filter(reads_it));
+            open.extend(plans.series(id, Series::Editions).0);
+            open.extend(plans.next_of_kin(id).into_iter().chain(plans.rivals(id)));
+            around.extend(sources(id, plan));
             around.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
         }
         (touched, around)
@@ -104,9 +154,9 @@ impl NewPlans {
             traced.readers.insert(plan.inputs_outline(), id);
         }
         if !self.touched.is_empty() {
-            let versions = Versions::new(self.plans.iter().map(|(&id, it)| (id, &**it)).collect());
-            self.note_replaced(&versions, &mut traced);
-            self.spread(&versions, &mut traced);
+            let kin = Kinship::of(&self.plans);
+            self.note_replaced(&kin, &mut traced);
+            self.spread(&kin, &mut traced);
         }
         traced
     }
@@ -115,15 +165,12 @@ impl NewPlans {
         self.touched.iter().filter_map(|&id| Some((id, &**self.plans.get(&id)?)))
     }
 
-    fn note_replaced(
-        &self,
-        versions: &Versions,
-        Outdating { replaced, forked, .. }: &mut Outdating,
-    ) {
+    fn note_replaced(&self, kin: &Kinship, Outdating { replaced, forked, .. }: &mut Outdating) {
         for (id, plan) in self.touched() {
             let Some(revision) = plan.def().revision() else { continue };
             replaced.extend(revision.replaced().map(|(of, tasks)| TaskId::range(of, tasks)));
             forked.remove(all_of(id));
+            let versions = kin.versions(plan);
             for task in (0..plan.task_count()).map(|index| TaskId { plan: id, index }) {
                 let live = versions.live(&plan.plain_name(task.index));
                 if live.iter().all(|it| it.task != task) {
@@ -145,7 +192,7 @@ impl NewPlans {
         }
     }
 
-    fn spread(&self, versions: &Versions, Outdating { replaced, outdated, .. }: &mut Outdating) {
+    fn spread(&self, kin: &Kinship, Outdating { replaced, outdated, .. }: &mut Outdating) {
         let (mut readers, mut editions) = (Prefixes::default(), Prefixes::default());
         for (id, plan) in self.touched() {
             outdated.remove(all_of(id));
@@ -163,7 +210,7 @@ impl NewPlans {
                 open[usize::from(cause.is_named)].push((tasks.clone(), Some(cause)));
             }
         }
-        let mut by_name = Vec::new();
+        let (mut by_name, mut versions) = (Vec::new(), BTreeMap::new());
         for is_named in [false, true] {
             let mut open = std::mem::take(&mut open[usize::from(is_named)]);
             let mut reached = std::mem::take(&mut by_name);
@@ -196,7 +243,9 @@ impl NewPlans {
                         if is_named || !(is_version || is_edition) {
                             return reached.push((TaskId::range(id, tasks), cause));
                         }
-                        for task in tasks.map(|index| TaskId { plan: id, index }) {
+                        let versions = versions.entry(id).or_insert_with(|| kin.versions(plan));
+                        let tasks = tasks.map(|index| TaskId { plan: id, index });
+                        for task in tasks.filter(|task| !replaced.contains(task)) {
                             if is_edition || versions.names(task, plan, position, &name) {
                                 by_name.push((alone(task), Outdated { is_named: true, ..cause }));
                             } else {
