@@ -14,4 +14,5 @@ They take the maker's word, since it alone may know the size of the inputs.
 
 **Test.** `runs_that_differ_fail_at_the_deadline_if_no_other_node_has_the_program` in crates/core/tests/nodes/unsure.rs. The script's `--large` covers the disk.
 
-**What it leaves.** A host whose disk is large enough, but too full, is still waited for.
+A host that is in contact counts only if it has room for the inputs that it lacks, which
+`runs_that_differ_fail_at_the_deadline_if_the_only_other_host_is_too_full` in crates/sim/tests/sim/second_runs.rs covers. One that is away is waited for, as it may have room.

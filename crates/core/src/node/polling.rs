@@ -32,11 +32,7 @@ impl Node {
         self.start_jobs();
         self.storage_mut().close_packs_in_time();
         for peer in self.work_mut().earmark_second_runs() {
-            if let Some(work) = self.work_mut().hand_over_earmarked(peer) {
-                self.cx.push_soon();
-                self.settle();
-                self.cx.send(peer, crate::wire::Message::Handed(work));
-            }
+            self.hand_over(peer);
         }
         self.deliver();
         self.review_names();

@@ -142,6 +142,26 @@ fn a_sure_run_needs_no_second() {
     assert_eq!(bench.runs.len(), 1);
 }
 
+#[test]
+fn a_node_that_has_counted_a_majority_says_that_the_task_is_decided() {
+    let (mut bench, task) = waiting(None);
+    bench.unsure.clear();
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, false);
+    let pairs = || (0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to)));
+    for (from, to) in (0..1_000).flat_map(|_| pairs()) {
+        bench.wait(10);
+        bench.transfer(from, to);
+        bench.deliver(from, to);
+        let node = &bench.hosts[to].node;
+        if node.ledger().task(task).is_some_and(|cell| cell.is_decided() && !cell.closed) {
+            let wait = node.inspect(bench.now).wait(task);
+            return assert!(matches!(wait, Wait::Decided(_)), "{wait:?}");
+        }
+    }
+    panic!("no node decided it");
+}
+
 /// Only node 5 may run it, and only its first run is unsure.
 fn after_one_unsure_run(is_cut: bool) -> (Bench, TaskId) {
     let (mut bench, task) = waiting(Some(vec![NodeId(5)]));

@@ -395,6 +395,11 @@ fn about_task(
             let nodes = list(nodes.into_iter().map(|id| who(node, id)));
             format!("is saved, and voting resumes once most of these are in touch: {nodes}{way_out}")
         }
+        Wait::Decided(witnesses) => {
+            let way_out = way_past_retired(node, &witnesses, has_lost_witnesses);
+            let witnesses = list(witnesses.into_iter().map(|id| who(node, id)));
+            format!("is decided, and is accepted once another node has heard so, such as {witnesses}{way_out}")
+        }
         Wait::Votes(needed, witnesses) => {
             let way_out = way_past_retired(node, &witnesses, has_lost_witnesses);
             let witnesses = list(witnesses.into_iter().map(|id| who(node, id)));

@@ -1,10 +1,11 @@
 //! Scripts on nodes that cannot make sure runs.
 
 use corvid_core::ids::TaskId;
+use corvid_core::node::inspect::Stage;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
-use crate::{FAST, Outcome};
+use crate::{FAST, MB, Outcome};
 
 const ALL: &str = "'rover-1', 'rover-2', 'rover-3'";
 
@@ -128,5 +129,27 @@ fn a_rover_that_is_cut_off_from_its_second_run_makes_it_once_the_lease_has_ended
         assert!(!is_readable(&world));
         assert!(world.wait_for(4 * HOUR, is_readable)?, "{keys}");
     }
+    Ok(())
+}
+
+#[test]
+fn runs_that_differ_fail_at_the_deadline_if_the_only_other_host_is_too_full() -> Outcome {
+    let plan = block("t", "deadline = '2h'\ninputs = ['raw']").replace("script", "work");
+    let options = Options { unsure: [("rover-1".into(), 1.0)].into(), ..Options::default() };
+    let mut world = Script::new()
+        .rovers(2, "100 MB")
+        .nodes("lander", 3, "storage = '10 MB'\nslots = 0")
+        .submit("rover-1", &plan)
+        .start_with(options);
+    let [maker, full] = world.ids(["rover-1", "rover-2"]);
+    world.put_now(maker, "raw", 60 * MB).unwrap();
+    world.put_now(full, "other", 60 * MB).unwrap();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(HOUR)?;
+    let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let stage = |it: &Simulation| it.node(maker).unwrap().inspect(0).task(task).unwrap().stage;
+    assert!(world.audit().was_flagged("t") && stage(&world) == Stage::Saved);
+    world.run_for(3 * HOUR)?;
+    assert_eq!(stage(&world), Stage::Failed);
     Ok(())
 }

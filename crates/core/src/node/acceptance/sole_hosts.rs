@@ -67,18 +67,29 @@ impl AcceptanceMut<'_> {
             && tasks.all(is_alone)
     }
 
-    /// Whether every other host lacks the program, by its last word, or a disk that holds the inputs.
+    /// Whether every other host lacks the program, by its last word, or room for the inputs.
     fn is_only_able(&self, node: NodeId, known: &Known, task: TaskId) -> bool {
         let (fleet, block) = (&self.cx.fleet, known.plan.block(task.index));
-        let sizes: BTreeMap<_, _> = (known.real_inputs(task.index))
+        let inputs: BTreeMap<_, _> = (known.real_inputs(task.index))
             .filter_map(|(name, _)| self.lookup().input_copy(task.plan, &name).ok())
-            .map(|place| self.storage.shelf().item(place).blob)
-            .map(|blob| (blob.hash, blob.size))
+            .map(|place| self.storage.shelf().open(place).1)
+            .map(|extent| (extent.blob.hash, extent))
             .collect();
-        let input_bytes: u64 = sizes.values().sum();
+        let has_room = |host| {
+            let peer = self.transport.peers().get(&host);
+            let is_there = |pack| {
+                peer.is_some_and(|peer| peer.send_queue.known_to_have(pack))
+                    || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(host))
+            };
+            let lacking = inputs.values().filter(|it| !is_there(it.pack));
+            // Only a host that is in contact tells how much room it could make.
+            let room = peer.and_then(|peer| peer.load.as_ref()).map(|it| it.result_room_bytes);
+            lacking.map(|it| self.cx.full_size(it.blob.size)).sum::<u64>()
+                <= room.unwrap_or(fleet.node(host).storage_bytes)
+        };
         let is_able = |host| {
             let mut troubles = self.cx.ledger.troubles(host).into_iter().flat_map(|it| &it.value);
-            input_bytes <= fleet.node(host).storage_bytes
+            has_room(host)
                 && !troubles.any(|it| it.is_lack_of_program() && it.kind == block.kind_in(fleet))
         };
         self.cx.hosts(block.demand(fleet)).filter(|&host| host == node || is_able(host)).eq([node])

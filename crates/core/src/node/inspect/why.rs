@@ -86,6 +86,8 @@ pub enum Wait {
     Comparison,
     /// This many more votes, from among these members of the open term.
     Votes(usize, Vec<NodeId>),
+    /// A second node that knows of its majority, such as one of these. No later run can change that.
+    Decided(Vec<NodeId>),
 }
 
 /// Why this node's copy of a dataset may not be deleted, if it may not.
@@ -284,7 +286,7 @@ impl Inspector<'_> {
         if cell.is_decided() {
             let mut others = self.node.cx.ledger.voters(task.plan);
             others.retain(|&node| node != self.node.cx.me);
-            return Wait::Votes(1, others);
+            return Wait::Decided(others);
         }
         if !cell.results().any(|run| cell.is_trusted(run.id, verify)) {
             match cell.results().next() {
