@@ -132,6 +132,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [What was announced stays readable](decisions/announced-results-stay-readable.md)
 - [When a keeper is away](decisions/overdue-keepers.md)
 - [When to claim](decisions/when-to-claim.md)
+- [Where a second run is made, and what it costs](decisions/where-a-second-run-is-made.md)
 - [Where bytes live](decisions/store.md)
 - [Which bytes cross which link](decisions/hauling.md)
 - [Which packs a backlog sends first](decisions/backlog.md)
