@@ -44,6 +44,18 @@ class ClientTest(unittest.TestCase):
         self.node.put(name, io.BytesIO(data))
         self.assertEqual(self.node.get(name).data, data)
 
+    def test_a_file_that_is_open_for_writing_is_not_put(self):
+        with tempfile.TemporaryDirectory() as folder:
+            frame = Path(folder, "frame")
+            with frame.open("wb", buffering=0) as camera, frame.open("rb") as reader:
+                camera.write(b"half")
+                for source in (frame, frame.parent, reader):
+                    with self.assertRaisesRegex(ValueError, "open for writing"):
+                        self.node.put("unfinished", source)
+                camera.write(b" and half")
+            self.node.put("unfinished", frame)
+        self.assertEqual(self.node.get("unfinished").data, b"half and half")
+
     def test_refusals_carry_their_code(self):
         self.node.put("taken", b"one")
         for name, code in [("taken", "name_taken"), ("../up", "invalid")]:

@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path, PurePosixPath
 from typing import BinaryIO
 
+from . import writers
+
 BLOCK = 512
 NAME_BYTES = 100
 # From this size on, GNU tar writes a number in base 256.
@@ -16,7 +18,8 @@ OCTAL_LIMIT = 8**11
 
 
 def pack(folder: Path, archive: BinaryIO) -> None:
-    """Writes the folder as it was at one moment. Raises `ValueError` if it changes."""
+    """Writes the folder as it was at one moment. Raises `ValueError` if it changes,
+    or has a file that is open for writing."""
     first, second = hashlib.sha256(), hashlib.sha256()
 
     def write(chunk: bytes) -> None:
@@ -24,6 +27,8 @@ def pack(folder: Path, archive: BinaryIO) -> None:
         archive.write(chunk)
 
     stamps = _stamps(folder)
+    entries = (it for it in _walk(folder) if not it.is_symlink())
+    writers.await_finished([folder, *entries], writers.REST_S)
     _pack(folder, first.update)
     _pack(folder, write)
     if first.digest() != second.digest() or _stamps(folder) != stamps:

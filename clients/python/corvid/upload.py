@@ -12,6 +12,8 @@ from gzip import GzipFile
 from http.client import HTTPResponse, IncompleteRead
 from typing import BinaryIO, Self
 
+from . import writers
+
 CHUNK_BYTES = 1 << 18
 
 
@@ -51,6 +53,9 @@ class Upload:
         if self._start is None or stamp is None or not _can_seek(source):
             yield from self._read()
             return
+        # Whoever passes a file that can write is its writer.
+        if writers.is_read_only(self._file.fileno()):
+            writers.await_finished([self._file.fileno()], 0)
         first, second = hashlib.sha256(), hashlib.sha256()
         answer = select.poll()
         answer.register(node, select.POLLIN)

@@ -1,11 +1,14 @@
 //! Streaming a file, a folder or standard input to a node.
 
+pub mod writers;
+
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
@@ -129,7 +132,7 @@ impl Source {
         }
     }
 
-    /// Writes the bytes as they were at one moment, or fails. Gives their hash.
+    /// Writes the bytes as they were at one moment when they were finished, or fails. Gives their hash.
     ///
     /// Times miss a write that is under way or goes through a mapping, so the source is read twice.
     /// That misses a writer which adds a little and pauses, so times count too.
@@ -137,7 +140,9 @@ impl Source {
         if self.is_read_once() {
             return self.write_hashed(sink);
         }
-        let before = (self.stamp(), self.write_hashed(&mut Withheld(&mut *sink))?);
+        let stamp = self.stamp();
+        self.check_is_finished()?;
+        let before = (stamp, self.write_hashed(&mut Withheld(&mut *sink))?);
         let hash = self.write_hashed(sink)?;
         let name = match self {
             Self::Stdin => Path::new("standard input"),
@@ -149,6 +154,34 @@ impl Source {
             name.display()
         );
         Ok(hash)
+    }
+
+    /// Whoever names one file knows it to be whole, so only its writers count.
+    fn check_is_finished(&self) -> anyhow::Result<()> {
+        let is_read_only = || fcntl_getfl(io::stdin()).is_ok_and(|it| !it.contains(OFlags::RDWR));
+        let (paths, rest) = match self {
+            Self::Stdin => {
+                (Vec::from_iter(is_read_only().then(|| "/dev/stdin".into())), Duration::ZERO)
+            }
+            Self::File(path) => (vec![path.clone()], Duration::ZERO),
+            Self::Folder(path) => {
+                let entries = WalkDir::new(path)
+                    .into_iter()
+                    .flatten()
+                    .filter(|it| !it.file_type().is_symlink());
+                (entries.map(|it| it.into_path()).collect(), writers::REST)
+            }
+        };
+        let entries =
+            Vec::from_iter(paths.iter().filter_map(|it| Some((&**it, writers::stamp_of(it)?))));
+        for ((path, _), is_finished) in entries.iter().zip(writers::are_finished(&entries, rest)) {
+            ensure!(
+                is_finished,
+                "{} is still being written; put it once it is whole and closed",
+                path.display()
+            );
+        }
+        Ok(())
     }
 
     fn stamp(&self) -> Vec<Stamp> {
@@ -307,10 +340,10 @@ mod tests {
         for source in [Source::File(path.clone()), Source::Folder(dir.path().into())] {
             for (number, change) in changes.into_iter().enumerate() {
                 fs::write(&path, vec![1; SIZE as usize]).unwrap();
-                let file = File::options().write(true).open(&path).unwrap();
-                file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+                let file = || File::options().write(true).open(&path).unwrap();
+                file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
                 assert!(source.write_steady(&mut io::sink()).is_ok());
-                let outcome = source.write_steady(&mut Meddler(Some(|| change(&file))));
+                let outcome = source.write_steady(&mut Meddler(Some(|| change(&file()))));
                 assert!(outcome.is_err(), "change {number}");
             }
         }

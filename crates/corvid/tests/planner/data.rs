@@ -1,5 +1,7 @@
 //! put, get, ls, where, pin and why, on raw data.
 
+mod feeding;
+
 use rand::SeedableRng;
 
 use crate::support::Basin;

@@ -1,0 +1,93 @@
+//! Putting what an instrument writes into a folder.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use crate::support::Basin;
+
+#[test]
+fn no_put_binds_a_file_that_is_open_for_writing() {
+    let basin = Basin::of(1);
+    basin.write("camera/done", "whole");
+    let mut frame = File::create(basin.path("camera/open")).unwrap();
+    frame.write_all(b"first half").unwrap();
+    frame.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    for words in ["put raw/open camera/open", "put raw/all camera"] {
+        basin.run("r1", words).exits(2).says("camera/open is still being written");
+    }
+    let each = basin.run("r1", "put raw camera --each --json").exits(3);
+    assert_eq!(each.json()["unfinished"], serde_json::json!(["open"]));
+    assert_eq!(basin.run("r1", "ls --json").names(), ["raw/done"]);
+    frame.write_all(b", second half").unwrap();
+    drop(frame);
+    basin.run("r1", "put raw camera --each").exits(0);
+    assert_eq!(basin.run("r1", "get raw/open").out, "first half, second half");
+}
+
+#[test]
+fn nor_one_that_its_writer_opens_for_each_part() {
+    let (basin, is_over) = (Basin::of(1), AtomicBool::new(false));
+    basin.write("camera/frame", "part");
+    let codes = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                let frame = File::options().append(true).open(basin.path("camera/frame"));
+                frame.unwrap().write_all(b"part").unwrap();
+                std::thread::sleep(Duration::from_millis(300));
+            }
+        });
+        let ran = ["put raw camera --each", "put raw/all camera"].map(|it| basin.run("r1", it));
+        is_over.store(true, Ordering::Relaxed);
+        ran
+    });
+    for (ran, code) in codes.into_iter().zip([3, 2]) {
+        ran.exits(code);
+    }
+}
+
+#[test]
+fn a_repeat_raises_a_priority_and_never_lowers_one_in_silence() {
+    let basin = Basin::of(1);
+    basin.write("frame", "pixels");
+    for (words, code, priority) in [
+        ("--priority 1", 0, 1),
+        ("", 0, 1),
+        ("--priority 9", 0, 9),
+        ("--priority 4", 2, 9),
+        ("", 0, 9),
+    ] {
+        basin.run("r1", format!("put frame frame {words}").trim()).exits(code);
+        let found = basin.run("r1", "where frame --json").json();
+        assert_eq!(found["answer"][0]["datasets"][0]["priority"], priority, "{words}");
+    }
+}
+
+#[test]
+fn a_followed_folder_is_numbered_alike_in_every_run() {
+    let basin = Basin::of(1);
+    let feed_until = |files: &[&str], last: &str| {
+        let mut feed = Command::new(env!("CARGO_BIN_EXE_corvid"))
+            .args("put raw camera --each --follow --number camera/list --node".split(' '))
+            .arg(basin.fleet.node("r1").dir())
+            .current_dir(basin.path(""))
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap();
+        for file in files {
+            basin.write(&format!("camera/{file}"), file);
+            basin.until("r1", &format!("ls -a file={file} --json"), |it| it.names().len() == 1);
+        }
+        feed.kill().and_then(|()| feed.wait()).unwrap();
+        assert_eq!(basin.run("r1", &format!("get {last}")).out, files[files.len() - 1]);
+    };
+    fs::create_dir(basin.path("camera")).unwrap();
+    feed_until(&["09.15.img", "09.15.lbl", "09.40.img"], "raw/1.img");
+    fs::remove_file(basin.path("camera/09.15.img")).unwrap();
+    feed_until(&["08.00.img"], "raw/2.img");
+    let names = ["raw/0.img", "raw/0.lbl", "raw/1.img", "raw/2.img"];
+    assert_eq!(basin.run("r1", "ls --json").names(), names);
+    assert_eq!(basin.read("camera/list"), "09.15\n09.40\n08.00\n");
+}
