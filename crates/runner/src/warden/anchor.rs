@@ -15,10 +15,7 @@ use libc::{BPF_JA, BPF_JMP, BPF_RET, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 use seccompiler::SeccompCmpOp::{Eq, Ge, Le};
-use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
-    SeccompRule, sock_filter,
-};
+use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompFilter, sock_filter};
 
 use super::{calls, folder, sys};
 use crate::names::{ANCHOR, BUNDLE, DESCRIPTOR};
@@ -80,10 +77,7 @@ pub fn filter() -> Option<BpfProgram> {
 fn answering(error: i32, cases: &[Case]) -> Result<BpfProgram, Failure> {
     let mut rules = BTreeMap::new();
     for (call, tests) in cases {
-        let conditions = tests.iter().cloned().map(|(argument, test, value)| {
-            SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)
-        });
-        rules.insert(*call, vec![SeccompRule::new(conditions.collect::<Result<_, _>>()?)?]);
+        rules.insert(*call, vec![calls::all_of(tests.to_vec())?]);
     }
     let (answer, processor) = (SeccompAction::Errno(error as u32), env::consts::ARCH.try_into()?);
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, answer, processor)?;

@@ -69,26 +69,39 @@ type Failure = Box<dyn Error + Send + Sync>;
 /// A call with no rules at all is always denied.
 type Rules = BTreeMap<i64, Vec<SeccompRule>>;
 
-/// Process managers and fork servers listen on Unix sockets. That is safe only where Landlock can keep
-/// a task from those of other programs, which `confines_sockets` says.
-pub fn install_filter(confines_sockets: bool) -> Result<(), Failure> {
-    let filter = filter(confines_sockets, env::consts::ARCH.try_into()?)?;
+/// The sockets that a task may make, because they can reach only its own processes.
+#[derive(Clone, Copy, Default)]
+pub struct Sockets {
+    /// Those of Unix, where Landlock keeps it from the named ones of other programs.
+    pub confined: bool,
+    /// The same, where the warden must do that, by holding up each `connect`.
+    pub judged: bool,
+    /// Those of the Internet, where it has a network of its own.
+    pub loopback: bool,
+    /// Whether the kernel keeps it from the abstract sockets of others.
+    pub has_own_names: bool,
+}
+
+pub fn install_filter(sockets: Sockets) -> Result<(), Failure> {
+    let filter = filter(sockets, env::consts::ARCH.try_into()?)?;
     Ok(seccompiler::apply_filter(&filter)?)
 }
 
 /// A processor's 32-bit programs get the same rules. If they were killed, a script would go on without them.
-fn filter(confines_sockets: bool, processor: TargetArch) -> Result<BpfProgram, Failure> {
-    let mut native = rules(confines_sockets, |call| call.0)?;
+fn filter(sockets: Sockets, processor: TargetArch) -> Result<BpfProgram, Failure> {
+    let mut native = rules(sockets, |call| call.0)?;
+    // No call of theirs is held up.
+    let sockets = Sockets { judged: false, ..sockets };
     let (narrow, narrow_processor) = match processor {
         TargetArch::x86_64 => {
             // The x32 convention reaches the same calls by other numbers.
-            native.extend(native.clone().into_iter().map(|(call, rules)| (call | X32_BIT, rules)));
-            let mut narrow = rules(confines_sockets, |call| call.1)?;
+            native.extend(rules(sockets, |call| call.0 | X32_BIT)?);
+            let mut narrow = rules(sockets, |call| call.1)?;
             let makes_sockets = I386_MAKES_SOCKETS.map(|call| when(0, SeccompCmpOp::Eq, call));
             narrow.insert(I386_SOCKETCALL, makes_sockets.into_iter().collect::<Result<_, _>>()?);
             (narrow, AUDIT_ARCH_I386)
         }
-        TargetArch::aarch64 => (rules(confines_sockets, |call| call.2)?, AUDIT_ARCH_ARM),
+        TargetArch::aarch64 => (rules(sockets, |call| call.2)?, AUDIT_ARCH_ARM),
         _ => return compile(native, processor),
     };
 
@@ -113,22 +126,40 @@ pub fn filter_for_root() -> Option<BpfProgram> {
     sys::succeeds_in_child(|| seccompiler::apply_filter(&program).is_ok()).then_some(program)
 }
 
-fn rules(confines_sockets: bool, number: fn(Call) -> i64) -> Result<Rules, Failure> {
-    let of_type = |kind: i32| when(1, SeccompCmpOp::MaskedEq(0xf), kind as u64);
+fn rules(sockets: Sockets, number: fn(Call) -> i64) -> Result<Rules, Failure> {
+    use SeccompCmpOp::{Eq, MaskedEq, Ne};
     let mut denied: Rules = DENIED.iter().map(|&call| (number(call), Vec::new())).collect();
     // Runtimes use socket pairs as pipes, but a datagram pair can also send to any named socket.
-    let mut unconnected = vec![of_type(libc::SOCK_DGRAM)?, of_type(libc::SOCK_RAW)?];
-    denied.insert(number(SOCKET_PAIR), unconnected.clone());
-    unconnected.push(when(0, SeccompCmpOp::Ne, libc::AF_UNIX as u64)?);
-    denied.insert(number(SOCKET), if confines_sockets { unconnected } else { Vec::new() });
+    let unconnected =
+        |kind: i32| all_of([(0, Eq, libc::AF_UNIX as u64), (1, MaskedEq(0xf), kind as u64)]);
+    let mut refused = vec![unconnected(libc::SOCK_DGRAM)?, unconnected(libc::SOCK_RAW)?];
+    let pairs = [when(0, Ne, libc::AF_UNIX as u64)?];
+    denied.insert(number(SOCKET_PAIR), [&refused[..], &pairs].concat());
+    // Netlink is how a program lists its addresses.
+    let network =
+        [libc::AF_INET, libc::AF_INET6, libc::AF_NETLINK].map(|it| (it, sockets.loopback));
+    let families = network.into_iter().chain([(libc::AF_UNIX, sockets.confined || sockets.judged)]);
+    let others = Vec::from_iter(families.filter(|it| it.1).map(|it| (0, Ne, it.0 as u64)));
+    refused.push(all_of([(0, Eq, libc::AF_NETLINK as u64), (2, Ne, libc::NETLINK_ROUTE as u64)])?);
+    let refused =
+        if others.is_empty() { Vec::new() } else { [refused, vec![all_of(others)?]].concat() };
+    denied.insert(number(SOCKET), refused);
     // The limits of another process, such as the node.
     denied.insert(number(PRLIMIT), vec![when(0, SeccompCmpOp::Ne, 0)?]);
     Ok(denied)
 }
 
 fn when(argument: u8, test: SeccompCmpOp, value: u64) -> Result<SeccompRule, Failure> {
-    let condition = SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)?;
-    Ok(SeccompRule::new(vec![condition])?)
+    all_of([(argument, test, value)])
+}
+
+/// Each test is of an argument, against a value.
+pub fn all_of(
+    tests: impl IntoIterator<Item = (u8, SeccompCmpOp, u64)>,
+) -> Result<SeccompRule, Failure> {
+    let condition =
+        |(at, test, value)| SeccompCondition::new(at, SeccompCmpArgLen::Dword, test, value);
+    Ok(SeccompRule::new(tests.into_iter().map(condition).collect::<Result<_, _>>()?)?)
 }
 
 fn compile(denied: Rules, processor: TargetArch) -> Result<BpfProgram, Failure> {
@@ -160,7 +191,7 @@ fn a_32_bit_program_gets_the_same_rules_on_either_processor() {
     for (processor, narrow, socket) in
         [(TargetArch::x86_64, AUDIT_ARCH_I386, 359), (TargetArch::aarch64, AUDIT_ARCH_ARM, 281)]
     {
-        let steps = filter(false, processor).unwrap();
+        let steps = filter(Sockets { judged: true, ..Sockets::default() }, processor).unwrap();
         assert_eq!(answer(&steps, [read, narrow]), libc::SECCOMP_RET_ALLOW, "{processor:?}");
         assert_eq!(answer(&steps, [socket, narrow]), refused, "{processor:?}");
     }

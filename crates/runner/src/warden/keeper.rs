@@ -55,7 +55,8 @@ impl Keeper {
 /// Splits this process in two. The child goes on as the warden. The parent adopts and kills whatever
 /// the child leaves, and is dismissed then. So either of them cleans up without the other. Where the
 /// warden can be the first process of a namespace, the kernel does so without both.
-pub fn stand_by(has_mounts: bool) -> Result<Keeper, Fault> {
+/// Also tells whether it has those namespaces, and so a network of its own.
+pub fn stand_by(has_mounts: bool) -> Result<(Keeper, bool), Fault> {
     let is_first = has_mounts && namespaces::enter_for_processes();
     let (to_keeper, to_warden) = UnixStream::pair()?;
     let Some(warden) = sys::split()? else {
@@ -64,7 +65,7 @@ pub fn stand_by(has_mounts: bool) -> Result<Keeper, Fault> {
         }
         process::set_child_subreaper(Some(process::getpid()))?;
         to_keeper.set_nonblocking(true)?;
-        return Ok(Keeper(to_keeper));
+        return Ok((Keeper(to_keeper), is_first));
     };
     drop(to_keeper);
     // Whatever fails, this one must take no more orders.

@@ -23,6 +23,7 @@ mod processors;
 mod program;
 mod progress;
 mod read_only;
+mod refusals;
 mod room;
 mod sandbox;
 mod semaphores;
@@ -39,6 +40,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use corvid_kinds::synthetic;
 
@@ -75,6 +77,8 @@ const REOPENED: &str = "the program opens its standard output again, as by /dev/
 const SPOILT: &str = "the program's files outgrew its memory, and it cannot start again on the disk, \
     since it has changed its inputs; have it change copies, or give the kind more `memory`";
 const UNWATCHED: &str = "this user has no inotify instance or watch left";
+/// Programs read their settings as they start.
+const INQUIRY_TIME: Duration = Duration::from_secs(5);
 /// After so many tries in a row, another node may fare better.
 const MOST_DISTURBED: u32 = 5;
 
@@ -116,6 +120,7 @@ enum Try {
 }
 
 /// What the earlier tries of a run ask of the next.
+#[derive(Default)]
 struct Lessons {
     terms: Terms,
     survey: Survey,
@@ -232,7 +237,7 @@ impl Warden {
         }
         let mut log = Log::new(order.limits.log_bytes);
         self.may_be_shut_down = false;
-        let ended = laid_out.and_then(|()| self.run(&order, &mut log));
+        let ended = laid_out.and_then(|()| self.run(&mut order, &mut log));
         let ended = self.discard_checkpoint_if_failed(&order, ended);
         let verdict = match ended {
             Ok(verdict) => verdict,
@@ -267,7 +272,12 @@ impl Warden {
             if order.access.is_some() && namespaces::enter_for_mounts(self.folder.root()) {
                 self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
             }
-            self.keeper = Some(keeper::stand_by(self.folder.has_mounts())?);
+            let (keeper, has_network) = keeper::stand_by(self.folder.has_mounts())?;
+            self.keeper = Some(keeper);
+            if order.access.is_some() {
+                let has_loopback = has_network && namespaces::raise_loopback();
+                self.sandbox.confine(has_loopback, || *self.can_hold_calls)?;
+            }
             self.counts = File::open(order.machine.join("proc/stat")).ok();
             self.doubt = find_doubt(self.folder.has_mounts(), &order.machine);
         }
@@ -287,15 +297,20 @@ impl Warden {
         Ok(order.bundle.iter().try_for_each(|it| self.bundles.show(it, self.folder.root()))?)
     }
 
-    fn run(&mut self, order: &Order, log: &mut Log) -> Result<Verdict, Fault> {
+    fn run(&mut self, order: &mut Order, log: &mut Log) -> Result<Verdict, Fault> {
         let (name, search_path) = (order.program.name(), &order.search_path);
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        let ended = self.supervise_until_settled(order, &program, log).and_then(|of_try| {
-            let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
-            Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, of_try) })
-        });
+        let mut next = Lessons::default();
+        next.survey.inquires = order.inquires;
+        let ended =
+            self.supervise_until_settled(order, &program, &mut next, log).and_then(|of_try| {
+                let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
+                let (doubt, refusals) =
+                    (self.doubt_of(order, of_try), next.survey.refusals.report());
+                Ok(Verdict::Finished { blob, bytes, doubt, refusals })
+            });
         match ended {
             Err(Fault::Task(reason))
                 if !self.folder.is_in_memory() && room::is_full(self.folder.root()) =>
@@ -305,12 +320,42 @@ impl Warden {
             Err(Fault::Task(reason)) => {
                 let cause =
                     program::interpreter_fault(&program, search_path, order.access.as_ref());
-                Err(Fault::Task(
-                    cause.into_iter().fold(reason, |all, cause| format!("{all}: {cause}")),
-                ))
+                let mut text =
+                    cause.into_iter().fold(reason, |all, cause| format!("{all}: {cause}"));
+                if [watch::EXITED, output::MISSING].iter().any(|it| text.starts_with(it)) {
+                    self.inquire(order, &program, &mut next)?;
+                }
+                text.extend(next.survey.refusals.report().map(|it| format!("\n{it}")));
+                Err(Fault::Task(text))
             }
             ended => ended,
         }
+    }
+
+    /// Starts a program that has failed once more, only to learn what the sandbox refuses it. Holding
+    /// up every opening of a try that counts would let signals fail them.
+    fn inquire(
+        &mut self,
+        order: &mut Order,
+        program: &Path,
+        next: &mut Lessons,
+    ) -> Result<(), Fault> {
+        let is_idle = order.inquires || order.access.is_none() || !order.limits.patrol;
+        // It would keep checkpoints.
+        if is_idle
+            || self.may_be_shut_down
+            || order.checkpoint.is_some()
+            || !self.inputs.restore()?
+        {
+            return Ok(());
+        }
+        self.shared.clear()?;
+        self.folder.clear()?;
+        next.survey.begin_inquiry();
+        order.limits.time = order.limits.time.min(INQUIRY_TIME);
+        let tried = self.supervise(order, program, next, &mut Log::new(0));
+        self.folder.unlock()?;
+        if let Err(Fault::Dismissed) = tried { Err(Fault::Dismissed) } else { Ok(()) }
     }
 
     /// Why the run that has just ended could have been disturbed unseen.
@@ -353,18 +398,17 @@ impl Warden {
         &mut self,
         order: &Order,
         program: &Path,
+        next: &mut Lessons,
         log: &mut Log,
     ) -> Result<Option<Doubt>, Fault> {
         let prints = order.output == OutputForm::Stdout;
         if prints {
             self.events = self.events.take().or_else(stdout::events);
         }
-        let (terms, survey) = Default::default();
-        let mut next = Lessons { terms, survey };
         let mut disturbed = 0;
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
-            let tried = self.supervise(order, program, &mut next, log);
+            let tried = self.supervise(order, program, next, log);
             let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
             match tried {
@@ -453,7 +497,7 @@ impl Warden {
                 counter = Some(*self.counter.get_or_insert_with(|| Counter::find(root)));
             }
         }
-        let places = Places::of(order, root, counter, &self.shared, &mut lessons.survey)?;
+        let places = Places::of(order, root, counter, &self.shared, granted, &mut lessons.survey)?;
         let reopenings = stdout.as_ref().is_some_and(Stdout::is_shared);
         let held = Some(Held { reopenings, ..places.held() });
         let held = held.filter(|it| *it != Held::default() && *self.can_hold_calls);

@@ -73,6 +73,13 @@ pub fn mount_processes() -> io::Result<()> {
     Ok(mount::mount("proc", "/proc", "proc", FLAGS | MountFlags::NOEXEC, None)?)
 }
 
+/// Gives the warden's own network, which has no other interface, a loopback. Tells whether that is up.
+pub fn raise_loopback() -> bool {
+    // Or a port that one run has closed would be in use for the next.
+    let _ = fs::write("/proc/sys/net/ipv4/tcp_max_tw_buckets", "0");
+    sys::raise_loopback().is_ok()
+}
+
 /// Covers the folder with an empty one in memory, in which no write fails for lack of room.
 pub fn mount_memory(folder: &Path) -> io::Result<()> {
     let options = CString::new(format!("{OUT_OF_REACH},mode=755"))?;

@@ -23,6 +23,7 @@ use seccompiler::{
 use super::listener::Listener;
 use super::lookups::MAX_LINKS;
 use super::places::Places;
+use super::refusals::as_seen_by;
 use super::semaphores::{self, Request};
 use super::stdout::Stdout;
 use super::{Fault, sys};
@@ -82,6 +83,9 @@ pub struct Held {
     pub reservations: bool,
     /// Those that may be for a semaphore, which the warden then serves.
     pub semaphores: bool,
+    pub connections: bool,
+    /// Every opening, to learn which are refused.
+    pub inquiry: bool,
 }
 
 pub fn can_be_held() -> bool {
@@ -113,6 +117,8 @@ pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
         rules.collect::<Result<_, _>>().map(|rules| (call, rules))
     });
     let mut rules: BTreeMap<_, _> = rules.collect::<Result<_, _>>()?;
+    rules.extend(CALLS.iter().filter(|_| held.inquiry).map(|it| (it.0, Vec::new())));
+    rules.extend(held.connections.then(|| (libc::SYS_connect, Vec::new())));
     // The teller's call is one for no file.
     let only_tellers = (!held.reservations).then(|| has_flags(0, &(i32::MIN, i32::MIN)));
     rules.insert(libc::SYS_fallocate, Vec::from_iter(only_tellers.transpose()?));
@@ -149,6 +155,15 @@ pub fn answer(
         }
         return Ok(sys::continue_call(listener, call.id)?);
     }
+    if number == libc::SYS_connect {
+        let mut address = [0; size_of::<libc::sockaddr_un>()];
+        let length = address.len().min(argument(2) as u32 as usize);
+        let address = read_memory(&process, argument(1), &mut address[..length]);
+        return Ok(match places.judge_connection(&process, address.unwrap_or_default()) {
+            None => sys::continue_call(listener, call.id),
+            refusal => sys::end_call(listener, call.id, refusal),
+        }?);
+    }
     let opening = CALLS.iter().find(|it| it.0 == number);
     let [link, unlink] = NAMING_CALLS;
     let held = opening.or(ENTRY_CALLS.iter().chain([&unlink]).find(|it| it.0 == number));
@@ -177,7 +192,13 @@ pub fn answer(
             ended => sys::end_call(listener, call.id, ended.err()),
         }?);
     }
+    if let Some(path) = path.as_ref().filter(|_| opening.is_some() && places.held().inquiry) {
+        places.note_opening(&follow(&process, as_seen_by(&process, path)), flags);
+    }
     let path = path.map(|path| if opening.is_some() { follow(&process, path) } else { path });
+    if flags & O_ACCMODE == libc::O_RDONLY && flags & libc::O_CREAT == 0 {
+        return Ok(sys::continue_call(listener, call.id)?);
+    }
     let stdout = stdout.filter(|it| it.is_shared() && opening.is_some());
     let identity = |it: rustix::fs::Stat| (it.st_dev, it.st_ino);
     let ours = stdout.as_ref().map(|it| rustix::fs::fstat(it.file()).map(identity)).transpose()?;
@@ -194,10 +215,14 @@ pub fn answer(
         .map_err(|_| Fault::Reopened)
 }
 
+fn read_memory<'a>(process: &Path, address: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+    let length = File::open(process.join("mem")).ok()?.read_at(bytes, address).ok()?;
+    Some(&bytes[..length])
+}
+
 fn read_path(process: &Path, address: u64) -> Option<PathBuf> {
     let mut bytes = [0; libc::PATH_MAX as usize];
-    let length = File::open(process.join("mem")).ok()?.read_at(&mut bytes, address).ok()?;
-    let path = CStr::from_bytes_until_nul(&bytes[..length]).ok()?;
+    let path = CStr::from_bytes_until_nul(read_memory(process, address, &mut bytes)?).ok()?;
     Some(OsStr::from_bytes(path.to_bytes()).into())
 }
 

@@ -8,11 +8,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use super::Fault;
 use super::family::Process;
 use super::log::Log;
 use super::openings::Held;
+use super::refusals::Refusals;
 use super::room::{Counter, Room};
+use super::sandbox::Granted;
 use super::semaphores::{self, Semaphores};
 use super::shared::{SharedFolders, needed_by};
 use crate::names::ANCHOR;
@@ -33,9 +37,16 @@ pub struct Survey {
     was_interrupted: bool,
     is_over: bool,
     has_semaphores: bool,
+    /// Whether every opening is to be held up, so that `refusals` has all.
+    pub inquires: bool,
+    pub refusals: Refusals,
 }
 
 impl Survey {
+    pub fn begin_inquiry(&mut self) {
+        (self.inquires, self.is_over) = (true, false);
+    }
+
     /// Whether the last try must be made again, with no openings held up but those like a semaphore's.
     pub fn end_if_intrusive(&mut self) -> bool {
         self.was_interrupted && !std::mem::replace(&mut self.is_over, true)
@@ -44,6 +55,8 @@ impl Survey {
 
 pub struct Places<'a> {
     survey: &'a mut Survey,
+    /// `None` if the sandbox is off.
+    granted: Option<&'a Granted>,
     /// Its slot, and what it reads. The folders that lead there are the same in a `/tmp` of its own.
     needed: Vec<PathBuf>,
     work: PathBuf,
@@ -67,6 +80,7 @@ impl<'a> Places<'a> {
         slot: &Path,
         counter: Option<Counter>,
         shared: &SharedFolders,
+        granted: Option<&'a Granted>,
         survey: &'a mut Survey,
     ) -> io::Result<Self> {
         let (mut rooms, mut held) = (BTreeMap::new(), Held::default());
@@ -82,6 +96,9 @@ impl<'a> Places<'a> {
         held.entries = !closed.is_empty() && !survey.is_over;
         held.openings = held.entries || is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
+        held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
+        held.connections =
+            held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
         held.semaphores = is_confined
             && shared.uncovered().any(|it| it == semaphores::FOLDER)
             && (survey.has_semaphores || !survey.is_over);
@@ -93,6 +110,7 @@ impl<'a> Places<'a> {
         let semaphores = Semaphores::default();
         Ok(Self {
             survey,
+            granted,
             needed,
             work: std::env::current_dir()?,
             semaphores,
@@ -121,12 +139,22 @@ impl<'a> Places<'a> {
 
     /// A signal has interrupted a call that was held up. Tells whether the try can still count.
     pub fn note_interruption(&mut self) -> Result<bool, Fault> {
-        self.survey.was_interrupted |= self.held.openings;
-        if self.held.semaphores && !self.held.openings {
-            // No try can hold up fewer calls.
+        let can_hold_fewer = self.held.openings || self.held.inquiry;
+        self.survey.was_interrupted |= can_hold_fewer;
+        if self.held.semaphores && !can_hold_fewer {
             return Err(Fault::Disturbed(lack_of(Path::new(semaphores::FOLDER)).to_string()));
         }
-        Ok(!self.held.openings)
+        Ok(!can_hold_fewer)
+    }
+
+    pub fn note_opening(&mut self, path: &Path, flags: i32) {
+        if let Some(granted) = self.granted {
+            self.survey.refusals.note_opening(granted, path, flags);
+        }
+    }
+
+    pub fn judge_connection(&mut self, process: &Path, address: &[u8]) -> Option<Errno> {
+        self.survey.refusals.judge_connection(self.granted?, process, address)
     }
 
     /// The run is about to make or write what lies at this path.
@@ -209,7 +237,9 @@ impl<'a> Places<'a> {
         if let Some(closed) = &self.lacks {
             return Err(lack_of(closed));
         }
-        let may_be_refused = self.has_been_refused || !is_listening && self.held != Held::default();
+        let may_be_refused = self.has_been_refused
+            || !is_listening
+                && (self.held.openings || self.held.reservations || self.held.semaphores);
         match COMPLAINTS.iter().find(|&it| may_be_refused && log.to_string().contains(it)) {
             Some(complaint) => Err(io::Error::other(format!(
                 "the program says {complaint:?}, which this node may have caused; \

@@ -15,6 +15,7 @@ use landlock::{
     RulesetAttr, RulesetCreated, RulesetCreatedAttr, RulesetError, Scope,
 };
 
+use super::calls::Sockets;
 use super::lookups::Lookups;
 use super::settings::{self, Settings};
 use super::shared::SharedFolders;
@@ -63,7 +64,7 @@ pub fn available() -> bool {
 
 #[derive(Default)]
 pub struct Sandbox {
-    filtered: bool,
+    sockets: Sockets,
     /// The one that was used last comes first.
     kept: Vec<Kept>,
 }
@@ -77,22 +78,39 @@ struct Kept {
     granted: Granted,
 }
 
-/// The paths that a ruleset lets a task read, and the file to which each led.
+/// What a ruleset opens to a task.
 #[derive(Default)]
-pub struct Granted(Vec<(PathBuf, Option<(u64, u64)>)>);
+pub struct Granted {
+    pub sockets: Sockets,
+    /// The paths whose replacement must be noticed, and the file to which each led.
+    watched: Vec<(PathBuf, Option<(u64, u64)>)>,
+    /// These three have no links in them.
+    readable: Vec<PathBuf>,
+    listable: Vec<PathBuf>,
+    writable: Vec<PathBuf>,
+}
 
 impl Granted {
+    pub fn may_write(&self, path: &Path) -> bool {
+        self.writable.iter().any(|it| path.starts_with(it))
+    }
+
+    pub fn may_read(&self, path: &Path) -> bool {
+        let listable = self.listable.iter().filter(|_| path.is_dir());
+        self.readable.iter().chain(listable).any(|it| path.starts_with(it))
+    }
+
     fn file_at(path: &Path) -> Option<(u64, u64)> {
         path.metadata().ok().map(|it| (it.dev(), it.ino()))
     }
 
     fn note(&mut self, path: &Path) {
-        self.0.push((path.to_owned(), Self::file_at(path)));
+        self.watched.push((path.to_owned(), Self::file_at(path)));
     }
 
     /// Fails if one leads to another file now. That is closed to the task, which may take it for missing.
     pub fn check(&self) -> io::Result<()> {
-        for (path, then) in &self.0 {
+        for (path, then) in &self.watched {
             if Self::file_at(path).is_some_and(|now| Some(now) != *then) {
                 let cause =
                     format!("{path:?} was replaced during the run, and so was closed to it");
@@ -112,6 +130,17 @@ struct Grants {
 }
 
 impl Sandbox {
+    /// Puts the warden under the filter that its tasks inherit. Call it once it has its namespaces.
+    pub fn confine(&mut self, loopback: bool, can_judge: impl Fn() -> bool) -> io::Result<()> {
+        let strict = || Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+        let confined = strict().handle_access(AccessFs::ResolveUnix).is_ok();
+        let has_own_names = loopback || strict().scope(Scope::AbstractUnixSocket).is_ok();
+        self.sockets =
+            Sockets { confined, judged: !confined && can_judge(), loopback, has_own_names };
+        self.kept.clear();
+        calls::install_filter(self.sockets).map_err(io::Error::other)
+    }
+
     /// The ruleset that a task must put itself under before it runs `program`.
     pub fn ruleset(
         &mut self,
@@ -119,12 +148,6 @@ impl Sandbox {
         access: &Access,
         shared: &SharedFolders,
     ) -> io::Result<(BorrowedFd<'_>, &Granted)> {
-        if !self.filtered {
-            let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-            let confines_sockets = strict.handle_access(AccessFs::ResolveUnix).is_ok();
-            calls::install_filter(confines_sockets).map_err(io::Error::other)?;
-            self.filtered = true;
-        }
         let shared = shared.folders().collect();
         let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
         let known = self.kept.iter().position(|it| it.grants == grants);
@@ -136,6 +159,7 @@ impl Sandbox {
             Some(known) => known,
             None => {
                 let (mut lookups, mut granted) = (Lookups::begin(), Granted::default());
+                granted.sockets = self.sockets;
                 // The built-in programs have none.
                 let settings = (program != Path::new(OWN_EXECUTABLE)).then(Settings::find);
                 let expires = settings.as_ref().map(|_| began + began.elapsed() * SEARCH_SHARE);
@@ -191,9 +215,12 @@ fn build_ruleset(
     };
     if program == Path::new(OWN_EXECUTABLE) || lookups.resolve(program).is_some() {
         allow(program, read)?;
+        granted.readable.extend(program.canonicalize());
     }
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
+    granted.writable.push(Path::new(folder::OUT).canonicalize()?);
+    granted.listable.clone_from(&settings.folders);
     // Programs list a folder of settings even if it holds a secret.
     for folder in &settings.folders {
         allow(folder, AccessFs::ReadDir.into())?;
@@ -203,12 +230,14 @@ fn build_ruleset(
             granted.note(&path);
         }
         allow(&path, read)?;
+        granted.readable.push(path);
     }
     let named = access.writable.iter().map(PathBuf::as_path).chain([Path::new("/dev/null")]);
     // Only a mount can replace one of the slot's own folders.
     let own = shared.iter().map(PathBuf::from).chain([".", INPUTS, DATA, MADE].map(Into::into));
     for path in named.filter_map(|path| lookups.resolve(path)).chain(own) {
         allow(&path, AccessFs::from_all(WANTED_ABI))?;
+        granted.writable.extend(path.canonicalize());
     }
     Option::from(ruleset).ok_or_else(|| "Landlock is not available".into())
 }

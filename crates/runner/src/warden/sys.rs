@@ -291,6 +291,18 @@ pub fn unshare(flags: UnshareFlags) -> io::Result<()> {
     Ok(unsafe { thread::unshare_unsafe(flags) }?)
 }
 
+pub fn raise_loopback() -> io::Result<()> {
+    let socket = std::os::unix::net::UnixDatagram::unbound()?;
+    // SAFETY: it holds only numbers, and the request reads a value of this type.
+    unsafe {
+        let mut request: libc::ifreq = mem::zeroed();
+        request.ifr_name[..2].copy_from_slice(&b"lo".map(|it| it as c_char));
+        request.ifr_ifru.ifru_flags = libc::IFF_UP as _;
+        check(libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &raw const request))
+            .map(drop)
+    }
+}
+
 /// Changes one flag of the mount at `path` and of those below it, and leaves their others alone.
 pub fn set_read_only(path: &Path, read_only: bool) -> io::Result<()> {
     let path = CString::new(path.as_os_str().as_bytes())?;

@@ -32,6 +32,8 @@ use crate::Doubt;
 use crate::machine::{self, Kills, RefusedForks};
 use crate::protocol::{Limits, PROGRESSED, RESUME, SUSPEND};
 
+/// How the reason begins if a program has chosen to fail.
+pub const EXITED: &str = "ended with exit status";
 const PATROL_GAP: Duration = Duration::from_millis(100);
 /// Memory is checked sooner if a task that fills this many bytes a second could pass its limit by then.
 const FILL_RATE: f64 = 2e9;

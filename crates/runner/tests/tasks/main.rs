@@ -86,6 +86,8 @@ fn intercept() -> Option<ExitCode> {
             "system-update" => checkpoints::system_update().await,
             "no-unshare" => doubts::no_unshare(&rig).await,
             "root" => commands::under_root().await,
+            "sockets" => sandbox::sockets(true).await,
+            "sockets-without-network" => sandbox::sockets(false).await,
             "settings" => sandbox::settings().await,
             "quiet" => reuse::quiet(&folder).await,
             "masked" => views::masked(&folder).await,
@@ -98,7 +100,7 @@ fn intercept() -> Option<ExitCode> {
 
 fn main() -> ExitCode {
     let role = corvid_runner::intercept().or_else(corvid_kinds::intercept).or_else(intercept);
-    if let Some(code) = role.or_else(sandbox::intercept).or_else(descendants::intercept) {
+    if let Some(code) = role.or_else(descendants::intercept) {
         return code;
     }
     let trials = trials! {
@@ -273,7 +275,8 @@ fn main() -> ExitCode {
             only_inputs_and_programs_are_readable,
             only_the_work_folder_is_writable,
             an_output_cannot_link_to_a_secret,
-            there_is_no_network,
+            a_task_reaches_its_own_sockets_and_no_others,
+            a_failed_run_and_a_trial_name_what_was_refused,
             system_v_objects_of_others_are_closed,
             process_pools_work_on_shared_memory_of_their_own,
             sockets_fit_in_the_temporary_folder_however_long_the_path_of_the_node,
