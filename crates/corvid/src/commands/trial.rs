@@ -1,10 +1,12 @@
 //! `corvid try`
 
+mod differences;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use corvid_api::{Code, Content, Error, GetQuery};
@@ -26,10 +28,14 @@ use crate::planner::drafts::Drafts;
 use crate::planner::output::{Output, printable};
 use crate::planner::{self, Connection, download};
 
+/// A zip archive tells the time to within this.
+const RUNS_APART: Duration = Duration::from_secs(2);
+
 /// Run one task of a plan's file here, in the sandbox that nodes use
 ///
 /// Nothing is submitted, so no name is spent. The program and its bundle are taken from beside the fleet
 /// file, as `init` would. It starts whatever the task's `when` says. Exits 1, with its log, if it fails.
+/// It runs twice, and tells where the outputs differ, and what the sandbox refused the program.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid try sol-3.toml class/rover-7/0 --inputs samples/ -o class.json
@@ -60,6 +66,8 @@ struct Report {
     hash: String,
     size: u64,
     runtime_s: f64,
+    /// Where the second run gave other bytes.
+    differences: Vec<String>,
 }
 
 /// An input at its position among the task's, ready to be read.
@@ -110,23 +118,46 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
         }
     }
     let (job, began) = (job(&plan, task, &fleet, &inputs), Instant::now());
-    let readers = inputs.into_iter().map(|input| Input::Reader(Box::new(input.file))).collect();
-    let runner = Runner::new(Settings::new(scratch.join("work")).for_slots(1))?;
-    let program = corvid_runner::Installed { kind: &fleet.kinds[&block.kind], bundle };
-    let made = match runner.run(&job, program, readers, std::future::pending()).await {
-        corvid_runner::Outcome::Finished(made) => made,
-        corvid_runner::Outcome::Failed(log) => {
-            for line in log.lines() {
-                output.note(printable(line));
-            }
-            bail!("{} failed", args.task)
+    let run = async |name: &str, inquires| {
+        let mut readers = Vec::new();
+        for Opened { file, .. } in &inputs {
+            (&*file).rewind()?;
+            readers.push(Input::Reader(Box::new(file.try_clone()?)));
         }
-        corvid_runner::Outcome::Aborted(error) => return Err(error.into()),
-        corvid_runner::Outcome::Stopped => unreachable!("nothing stops it"),
+        let settings = Settings { inquires, ..Settings::new(scratch.join(name).join("work")) };
+        let (runner, kind) = (Runner::new(settings.for_slots(1))?, &fleet.kinds[&block.kind]);
+        let program = corvid_runner::Installed { kind, bundle: bundle.clone() };
+        let made = match runner.run(&job, program, readers, std::future::pending()).await {
+            corvid_runner::Outcome::Finished(made) => made,
+            corvid_runner::Outcome::Failed(log) => {
+                for line in log.lines() {
+                    output.note(printable(line));
+                }
+                bail!("{} failed in its {name} run", args.task)
+            }
+            corvid_runner::Outcome::Aborted(error) => return Err(error.into()),
+            corvid_runner::Outcome::Stopped => unreachable!("nothing stops it"),
+        };
+        made.refusals.iter().filter(|_| inquires).for_each(|it| output.note(printable(it)));
+        let path = scratch.join(name).join("output");
+        match made.content {
+            corvid_runner::Content::Bytes(bytes) => fs::write(&path, bytes)?,
+            corvid_runner::Content::File(spooled) => spooled.persist(&path)?,
+        }
+        Ok((made.blob, path))
     };
-    let (runtime_s, Blob { hash, size, .. }) = (began.elapsed().as_secs_f64(), made.blob);
-    keep(args, &plan, task, made, scratch)?;
-    output.show(&Report { hash: hash.to_string(), size, runtime_s }, |text| {
+    let (first, runtime_s) = (run("first", false).await?, began.elapsed().as_secs_f64());
+    keep(args, &plan, task, first.0, &first.1)?;
+    tokio::time::sleep(RUNS_APART.saturating_sub(began.elapsed())).await;
+    let differences = differences::between(&first, &run("second", true).await?)?;
+    if !differences.is_empty() {
+        output.note("A second run gave other bytes, for which nodes would flag the task:");
+        for it in &differences {
+            output.note(format!("  {}", printable(it)));
+        }
+    }
+    let Blob { hash, size, .. } = first.0;
+    output.show(&Report { hash: hash.to_string(), size, runtime_s, differences }, |text| {
         text.field(
             "runtime",
             format!("{runtime_s:.2}s; estimated {}", show_duration(block.runtime)),
@@ -229,17 +260,11 @@ fn keep(
     args: &Args,
     plan: &Plan,
     task: u32,
-    made: corvid_runner::Output,
-    scratch: &Path,
+    Blob { hash, size, tree }: Blob,
+    path: &Path,
 ) -> anyhow::Result<()> {
-    let path = scratch.join("output");
-    match made.content {
-        corvid_runner::Content::Bytes(bytes) => fs::write(&path, bytes)?,
-        corvid_runner::Content::File(spooled) => spooled.persist(&path)?,
-    }
-    let Blob { hash, size, tree } = made.blob;
     for output in plan.outputs_with(task).into_iter().filter_map(|it| plan.block(it).output()) {
-        let (archive, file) = (BufReader::new(File::open(&path)?), Path::new(&output.file));
+        let (archive, file) = (BufReader::new(File::open(path)?), Path::new(&output.file));
         if !tree || corvid_tree::cut(archive, file, io::sink())?.is_none() {
             bail!("the program ended well but wrote no {{output}}/{}", output.file);
         }
@@ -247,7 +272,7 @@ fn keep(
     let Some(out) = &args.out else { return Ok(()) };
     let mut drafts = Drafts::default();
     let mut draft = drafts.begin(out)?;
-    io::copy(&mut File::open(&path)?, &mut draft.file)?;
+    io::copy(&mut File::open(path)?, &mut draft.file)?;
     draft.file.flush()?;
     let content = Content {
         hash: hash.to_string(),

@@ -61,3 +61,21 @@ fn a_trial_cannot_read_what_a_node_would_hide() {
     basin.write("p.toml", plan("output_size = '1 kB'"));
     basin.run("r1", "try p.toml told").exits(1).says("notes");
 }
+
+#[test]
+fn a_trial_names_what_differs_between_two_runs_and_what_was_refused() {
+    let basin = Basin::of(1);
+    basin.write("fleet.toml", FLEET);
+    basin.write("p.toml", plan("output_size = '1 kB'"));
+    let trial = |script: &str| {
+        basin.write("app/main", format!("#!/bin/sh\n{script}\n"));
+        basin.run("r1", "try p.toml told").exits(0)
+    };
+    let stamp = "(printf head; date +%s | rev)";
+    trial(&format!("{stamp} > $1")).says("the output differs at byte 4");
+    let files = format!("mkdir -p $1/d; echo 1 > $1/same; {stamp} > $1/d/a; touch $1/t$(date +%s)");
+    let ran = trial(&files).says("d/a differs at byte 4").says("is only in the second");
+    assert!(!ran.err.contains("same"), "{}", ran.err);
+    let ran = trial("ls /var/tmp; echo 1 > $1").says("the sandbox refused it /var/tmp;");
+    assert!(!ran.err.contains("other bytes"), "{}", ran.err);
+}
