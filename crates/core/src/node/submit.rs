@@ -13,9 +13,11 @@ use super::acceptance::Choice;
 use crate::ids::{NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::Header;
-use crate::plan::{Draft, Plan, PlanDef, lies_inside};
+use crate::plan::{Draft, Plan, PlanDef, Repeat, lies_inside};
 use crate::time::{Millis, SOL};
 
+/// A standing plan with more repeats in the past has a mistyped `start`.
+const MOST_MISSED: u64 = 1000;
 const SAMPLED_INPUTS: usize = 256;
 const SAMPLED_OF_TASK: u32 = 16;
 
@@ -105,7 +107,7 @@ impl Node {
         }
         let plan = self.plans.brought_up_to_date(&self.cx, plan, None);
         let bytes = if plan.def().renewal().is_some() { plan.to_bytes() } else { bytes };
-        let Choice { witnesses, warnings } = self.weigh(&plan, &apart)?;
+        let Choice { witnesses, mut warnings } = self.weigh(&plan, &apart)?;
 
         let id = PlanId::of(plan.content_hash(), &witnesses);
         // A header can outlive the only disk that had the rest, so what is missing is written anew.
@@ -132,6 +134,7 @@ impl Node {
             self.plans_mut().take_over(id)?;
         }
         if let Some(repeat) = repeat {
+            warnings.extend(self.plans_mut().note_date(&repeat));
             self.plans_mut().make_repeats(repeat.standing);
         }
         self.cx.push_soon();
@@ -188,7 +191,17 @@ impl Node {
             .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
         warnings.extend(self.warn_of_replaced(plan));
         let soonest = plan.blocks().iter().map(|block| block.deadline).min();
-        if let (Some(start), Some(soonest)) = (plan.def().start(), soonest)
+        let dated = plan.def().repeat().filter(|it| it.start.is_some_and(|at| at.is_once()));
+        let missed =
+            |it: &Repeat| self.cx.undoubted_time().saturating_sub(it.begins(0)) / it.period.max(1);
+        if let Some(missed) = dated.map(missed).filter(|&it| it > MOST_MISSED) {
+            let cause = format!(
+                "`start` is {missed} periods ago, and at most {MOST_MISSED} repeats are made up for"
+            );
+            return Err(Refusal::Invalid(cause));
+        }
+        if let (Some(start), Some(soonest)) =
+            (plan.def().start().or(dated.map(|it| it.begins(0))), soonest)
             && start.saturating_add(soonest) < self.cx.mission_time()
         {
             let sol = self.cx.mission_time() / SOL;

@@ -149,8 +149,7 @@ fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() 
 }
 
 #[test]
-#[should_panic(expected = "no repeat is made")]
-fn known_issue_a_lone_home_that_is_only_ever_up_briefly_makes_repeats() {
+fn a_lone_home_that_is_only_ever_up_briefly_makes_repeats() {
     let makes_repeats = |minutes: u64| {
         let mut bench = Bench::new();
         let daily = standing(&bench, "daily", [block("out/{sol}", 1, &[], false)].into_iter());
@@ -164,6 +163,7 @@ fn known_issue_a_lone_home_that_is_only_ever_up_briefly_makes_repeats() {
     };
     assert!(makes_repeats(45));
     assert!(makes_repeats(25), "no repeat is made");
+    assert!(makes_repeats(10), "no repeat is made");
 }
 
 #[test]

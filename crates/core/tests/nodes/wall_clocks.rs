@@ -3,7 +3,7 @@
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order};
 use corvid_core::needs::Needs;
-use corvid_core::plan::{BlockDef, Draft, PlanDef, Repeat};
+use corvid_core::plan::{BlockDef, Draft, PlanDef, PlanKey, Repeat, TimeOfDay};
 use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
 
 use crate::bench::Bench;
@@ -55,7 +55,6 @@ fn a_reset_clock_dates_a_standing_plan_by_its_disk_however_often_it_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "repeats run early")]
 fn a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols() {
     let mut bench = on_sol_20();
     let disk = bench.hosts[0].disk.clone();
@@ -67,9 +66,58 @@ fn a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols() {
     assert!(bench.accepted.len() <= 1, "repeats run early");
 }
 
-/// A known issue. The node cannot tell this from a stop of three sols.
+/// Node 0 takes the plan alone, restarts with the same error, and meets the others. Gives the repeats
+/// that are accepted in two sols.
+fn accepted_after_a_second_restart(error: i64, is_dated: bool) -> usize {
+    let mut bench = on_sol_20();
+    restart_with_error(&mut bench, error);
+    let mut file = standing(&bench, SOL, &[]);
+    let start = is_dated.then(|| TimeOfDay::once(bench.now));
+    let repeat = Repeat { start, ..file.repeat().unwrap().clone() };
+    file.keys = [PlanKey::Repeat(repeat)].into();
+    bench.submit(0, &file);
+    restart_with_error(&mut bench, error);
+    bench.link_all();
+    (0..2).for_each(|_| run_for(&mut bench, SOL + HOUR));
+    bench.accepted.len()
+}
+
+#[test]
+fn a_start_in_mission_time_dates_a_standing_plan_whatever_the_clock() {
+    for error in WRONG {
+        assert_eq!(accepted_after_a_second_restart(error, true), 3);
+    }
+}
+
+/// A known issue. The next start cannot tell how long ago the plan was taken.
 #[test]
 #[should_panic(expected = "repeats run late")]
+fn a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted() {
+    assert_eq!(accepted_after_a_second_restart(0, false), 3);
+    assert_eq!(accepted_after_a_second_restart(WRONG[1], false), 3, "repeats run late");
+}
+
+#[test]
+fn a_node_that_doubts_its_clock_keeps_the_period_through_a_cut_and_after_it() {
+    for error in [WRONG[0], WRONG[1], 0] {
+        let mut bench = on_sol_20();
+        let disk = bench.hosts[0].disk.clone();
+        bench.wait(3 * SOL);
+        bench.restart_with_wall(0, disk, bench.now.saturating_add_signed(error));
+        bench.submit(0, &standing(&bench, 4 * HOUR, &[]));
+        let taken = bench.now;
+        run_for(&mut bench, 9 * HOUR);
+        assert!(error < 0 || bench.hosts[0].node.inspect(0).producer("map/2/1").is_some());
+        bench.link_all();
+        for periods in 2..6 {
+            let middle = taken + periods * 4 * HOUR + 2 * HOUR;
+            assert!(bench.run_until(|it| it.now >= middle));
+            assert_eq!(bench.accepted.len() as u64, periods + 1, "with an error of {error} ms");
+        }
+    }
+}
+
+#[test]
 fn a_fast_clock_makes_no_repeat_late() {
     let accepted_with = |error| {
         let mut bench = on_sol_20();

@@ -45,6 +45,18 @@ fn a_plan_repeats_and_its_repeats_are_amended_cancelled_and_moved() {
 }
 
 #[test]
+fn the_first_repeat_can_begin_at_a_mission_time() {
+    let basin = Basin::of(2);
+    let repeat = "every = '1 sol', first = 900, start = 'sol 900 06:00'";
+    basin.write("survey.toml", plan(repeat, "copy/{sol}", "18:00"));
+    basin.run("r1", "submit survey.toml").exits(0);
+    let status = basin.run("r1", "status survey-900 --json").json();
+    let [begins, wait, due] = ["submitted_s", "begins_in_s", "due_in_s"]
+        .map(|key| status["answer"][key].as_f64().unwrap() / 88_775.244);
+    assert!((begins - 900.25).abs() < 0.01 && (due - wait - 0.5).abs() < 0.01, "{status}");
+}
+
+#[test]
 fn a_standing_plan_that_could_not_repeat_is_refused() {
     let basin = Basin::of(2);
     for (repeat, name, deadline, cause) in [
@@ -170,10 +182,16 @@ fn with_a_task_that_a_revision_added() -> Basin {
 }
 
 #[test]
-#[should_panic(expected = "the order is refused")]
 fn an_order_for_a_standing_plan_can_name_a_task_that_a_revision_added() {
     let basin = with_a_task_that_a_revision_added();
-    assert_eq!(basin.run("r1", "cancel survey extra/1").code, 0, "the order is refused");
+    let is_cancelled = |name: &str| basin.run("r1", &format!("why {name}")).mentions("cancelled");
+    basin.run("r1", "cancel survey extra/1").exits(0).says("1 task");
+    assert_eq!(["extra/1", "copy/1"].map(is_cancelled), [true, false]);
+    basin.run("r1", "retry survey --prefix extra/").exits(0).says("1 task");
+    assert!(!is_cancelled("extra/1"));
+    basin.run("r1", "cancel survey extra/1 extra/2").exits(2).says("extra/2");
+    basin.run("r1", "cancel survey extra/1 copy/1").exits(0);
+    assert_eq!(["extra/1", "copy/1"].map(is_cancelled), [true, true]);
 }
 
 #[test]

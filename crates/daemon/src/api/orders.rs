@@ -52,13 +52,14 @@ pub async fn order(
         let (mut commands, mut deeds, mut chosen) = (Vec::new(), Vec::new(), Vec::new());
         let repeats = api.choose_repeats(&query.plan, &request.tasks, &orders[0]).await?;
         let shares = match &repeats {
-            Some(repeats) => {
-                commands.push(repeats.command(&orders));
-                deeds.extend(repeats.deeds(&orders, &author));
-                repeats.revised.clone()
-            }
+            Some(repeats) => repeats.revised.clone(),
             None => api.shares(&query.plan, request.tasks, &orders[0]).await?,
         };
+        let repeats = repeats.filter(|it| it.reaches_the_file());
+        if let Some(repeats) = &repeats {
+            commands.push(repeats.command(&orders));
+            deeds.extend(repeats.deeds(&orders, &author));
+        }
         for (plan, tasks) in shares {
             let (plan, tasks, ordered) = choose(&api, plan, tasks, &orders[0]).await?;
             for mut deed in author.of_orders(&orders, &tasks) {

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use corvid_api::{Ordered, Selection, words};
 use corvid_core::ids::PlanId;
@@ -73,8 +72,7 @@ impl Api {
         selection: &Selection,
         order: &Order,
     ) -> Result<Option<Chosen>> {
-        let (key, selection, fleet) =
-            (name.to_owned(), selection.clone(), self.handle.fleet().clone());
+        let key = name.to_owned();
         let take = move |node: &Inspector| {
             let found = find(node, &key)?;
             let repeat = found.as_ref().and_then(|it| it.current.1.def().repeat());
@@ -83,34 +81,49 @@ impl Api {
             }
             Ok(found)
         };
-        let chosen = self.study(true, take, move |repeats, _| {
-            let Some(NamedRepeats {
-                current: (plan, current), numbers, made, are_all_made, ..
-            }) = repeats
-            else {
-                return Ok(None);
-            };
+        let Some(NamedRepeats { current: (plan, current), numbers, made, are_all_made, .. }) =
+            self.view(true, take).await?.0.answer
+        else {
+            return Ok(None);
+        };
+        let mut revised = Vec::new();
+        for &id in &made {
+            let take = move |node: &Inspector| Ok(node.kin(id, None).zip(node.plan(id).cloned()));
+            let found = self.study(true, take, move |repeat, _| {
+                let (kin, repeat) = repeat.filter(|(kin, _)| kin.has_revisions())?;
+                let mut tasks = kin.live();
+                tasks.retain(|it| it.task.plan != id);
+                Some((repeat, tasks))
+            });
+            revised.extend(found.await?.answer);
+        }
+        let (selection, fleet) = (selection.clone(), self.handle.fleet().clone());
+        let chosen = self.turns.view_threads.run(u64::MAX, move || {
             let first = current.repeated(*numbers.start(), &fleet);
             let first = first.expect("a name stands only for repeats that the plan has");
             let first = first.map_err(invalid)?;
-            let tasks = orders::select(&first, &selection)?;
+            let added = revised.iter().flat_map(|(repeat, tasks)| {
+                tasks.iter().filter(|it| repeat.producer(&it.plain).is_none())
+            });
+            let tasks = select_but_for(&first, &selection, &Vec::from_iter(added))?;
             let standing = current.def().repeat().expect("it is of a standing plan").name.clone();
             let unchanged = if are_all_made { count(&tasks) } else { 0 };
-            let pattern = Arc::new(Pattern::new(&first, selection, tasks.clone()));
-            let chosen = Chosen { plan, standing, numbers, tasks, unchanged, revised: Vec::new() };
-            Result::Ok(Some((chosen, pattern, made)))
-        });
-        let Some((mut chosen, pattern, made)) = chosen.await?.answer? else { return Ok(None) };
-        for id in made {
-            let pattern = pattern.clone();
-            let take = move |node: &Inspector| Ok(node.kin(id, None).zip(node.plan(id).cloned()));
-            let shares = self.study(true, take, move |repeat, _| {
-                let (kin, repeat) = repeat.filter(|(kin, _)| kin.has_revisions())?;
-                let mut tasks = kin.live();
-                tasks.retain(|it| it.task.plan != id && pattern.covers(&repeat, it));
-                Some(revisions::shares(tasks))
+            let pattern = Pattern::new(&first, selection, tasks.clone());
+            let shares = revised.into_iter().flat_map(|(repeat, mut tasks)| {
+                tasks.retain(|it| pattern.covers(&repeat, it));
+                revisions::shares(tasks)
             });
-            chosen.revised.extend(shares.await?.answer.into_iter().flatten());
+            Result::Ok(Chosen {
+                plan,
+                standing,
+                numbers,
+                tasks,
+                unchanged,
+                revised: shares.collect(),
+            })
+        });
+        let mut chosen = chosen.await?;
+        for id in made {
             if chosen.unchanged > 0 {
                 let tasks = chosen.tasks.iter().map(|it| [it.start, it.end]).collect();
                 // A repeat that this node does not follow gets the order all the same.
@@ -124,6 +137,30 @@ impl Api {
     }
 }
 
+/// The file's tasks that are selected. What only revisions have `added` can be named too, and is none of them.
+fn select_but_for(
+    first: &Plan,
+    selection: &Selection,
+    added: &[&Latest],
+) -> Result<Vec<Range<u32>>> {
+    match selection {
+        Selection::Names(names) if !names.is_empty() => {
+            let added = added.iter().flat_map(|it| [&*it.plain].into_iter().chain(it.process()));
+            let added = HashSet::<&str>::from_iter(added);
+            let is_own =
+                |it: &&String| !added.contains(it.as_str()) || !first.outputs_of(it).is_empty();
+            match Vec::from_iter(names.iter().filter(is_own).cloned()) {
+                own if own.is_empty() => Ok(Vec::new()),
+                own => orders::select(first, &Selection::Names(own)),
+            }
+        }
+        Selection::Prefix(prefix) if added.iter().any(|it| it.plain.starts_with(prefix)) => {
+            Ok(orders::select(first, selection).unwrap_or_default())
+        }
+        _ => orders::select(first, selection),
+    }
+}
+
 fn count(tasks: &[Range<u32>]) -> u32 {
     tasks.iter().map(|tasks| tasks.len() as u32).sum()
 }
@@ -134,15 +171,17 @@ struct Pattern {
     tasks: Vec<Range<u32>>,
     /// Those that were named together, as the outputs of one task.
     outputs: HashSet<u32>,
+    names: HashSet<String>,
 }
 
 impl Pattern {
     fn new(first: &Plan, selection: Selection, tasks: Vec<Range<u32>>) -> Self {
-        let outputs = match &selection {
-            Selection::Names(names) => names.iter().flat_map(|it| first.outputs_of(it)).collect(),
+        let names = match &selection {
+            Selection::Names(names) => names.iter().cloned().collect(),
             _ => HashSet::new(),
         };
-        Self { selection, tasks, outputs }
+        let outputs = names.iter().flat_map(|it| first.outputs_of(it)).collect();
+        Self { selection, tasks, outputs, names }
     }
 
     fn covers(&self, repeat: &Plan, task: &Latest) -> bool {
@@ -153,11 +192,13 @@ impl Pattern {
             })
         };
         is_chosen(&task.plain)
+            || self.names.contains(&task.plain)
             || match &self.selection {
                 Selection::All => true,
                 Selection::Prefix(prefix) => task.plain.starts_with(prefix),
                 _ => task.process().is_some_and(|name| {
                     is_chosen(name)
+                        || self.names.contains(name)
                         || repeat.outputs_of(name).iter().any(|it| self.outputs.contains(it))
                 }),
             }
@@ -165,6 +206,11 @@ impl Pattern {
 }
 
 impl Chosen {
+    /// False if it names only tasks that revisions have added.
+    pub fn reaches_the_file(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
     pub fn command(&self, orders: &[Order]) -> Command {
         let (numbers, tasks) = (self.numbers.clone(), self.tasks.clone());
         Command::OrderRepeats { plan: self.plan, numbers, tasks, orders: orders.to_vec() }

@@ -47,6 +47,17 @@ pub struct TimeOfDay {
     pub since_midnight: Millis,
 }
 
+impl TimeOfDay {
+    /// A mission time, which is a time of a day that outlasts any mission.
+    pub fn once(at: Millis) -> Self {
+        Self { day: Millis::MAX, since_midnight: at }
+    }
+
+    pub fn is_once(self) -> bool {
+        self.day == Millis::MAX
+    }
+}
+
 impl Repeat {
     /// When this repeat begins, if the first was submitted at that mission time.
     pub fn begins(&self, submitted: Millis) -> Millis {

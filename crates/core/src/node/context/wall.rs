@@ -42,14 +42,16 @@ pub struct WallClock {
     followed: Majority,
     /// The last time that an earlier start wrote down, and had no reason to doubt.
     on_disk: Option<Millis>,
+    /// The last start had this clock too, and ended while only its disk spoke against that.
+    has_waited: bool,
     /// How far each neighbour's wall clock is ahead of this one.
     skews: BTreeMap<NodeId, i64>,
 }
 
 impl WallClock {
     pub fn new(wall: Millis) -> Self {
-        let (own, told, followed, on_disk, skews) = Default::default();
-        Self { wall, own, told, followed, on_disk, skews }
+        let (own, told, followed, on_disk, has_waited, skews) = Default::default();
+        Self { wall, own, told, followed, on_disk, has_waited, skews }
     }
 
     /// Mission time by this node's own wall clock, which its neighbours may outvote.
@@ -71,7 +73,7 @@ impl WallClock {
         let by_others = self.by_slower_clocks(now);
         let borne_out = match self.skews.is_empty() {
             true if now < LINKING => by_disk(MINUTE),
-            true if now < ALONE => by_disk(SHORT_STOP),
+            true if now < ALONE && !self.has_waited => by_disk(SHORT_STOP),
             // A neighbour that is behind the disk has lost its time.
             _ if by_others < by_disk(0) => by_disk(SHORT_STOP),
             _ => by_others,
@@ -166,9 +168,16 @@ impl Context {
 
     /// Call once the ledger is loaded, and before this start has published a profile.
     pub fn recall_time(&mut self) {
-        if let Some([_, undoubted]) = self.times_on_disk() {
+        if let Some([written, undoubted]) = self.times_on_disk() {
             self.wall.recall(undoubted);
+            // Otherwise a node that is only ever up briefly would never trust its clock.
+            self.wall.has_waited = undoubted + SHORT_STOP < written && written <= self.wall.wall;
         }
+    }
+
+    /// Whether this start has caught up, or has had the time to meet whoever is in reach.
+    pub fn has_looked_around(&self) -> bool {
+        self.caught_up() || self.now >= LINKING
     }
 
     /// An archive may get nothing but letters, which take no part in the vote.
@@ -177,7 +186,7 @@ impl Context {
         is_in_field(self.me) && self.fleet.ids().any(|node| node != self.me && is_in_field(node))
     }
 
-    fn doubts_clock(&self) -> bool {
+    pub fn doubts_clock(&self) -> bool {
         let sleep = self.fleet.power.of(self.me).longest_sleep();
         self.wall.is_in_doubt(if self.may_be_seconded() { sleep } else { Millis::MAX })
     }

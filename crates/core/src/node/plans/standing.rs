@@ -6,6 +6,7 @@
 //! Nodes with different versions of a program give one file different ids. Their repeats form one
 //! chain, and its orders are kept under the file's id too, from which every node copies them to each.
 
+mod dating;
 mod renewing;
 
 use std::cell::RefCell;
@@ -20,9 +21,10 @@ use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal, Reply};
 use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
+use crate::ledger::undoing::UNTOLD_ORDERS;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
-use crate::node::context::{ALONE, Context};
+use crate::node::context::Context;
 use crate::node::signals::Signal;
 use crate::plan::{NextRepeat, Plan, PlanDef, Renewal, Repeat, StandingId};
 use crate::time::{MINUTE, Millis, SECOND};
@@ -47,6 +49,8 @@ pub struct Standing {
     pending: BTreeMap<PlanId, Millis>,
     /// The redos that this start has had in memory, by their dates, each with the plan that it redoes.
     redos: BTreeMap<(Millis, PlanId), PlanId>,
+    /// Those that this start took by a clock in doubt, each with when on the local clock.
+    undated: BTreeMap<StandingId, Millis>,
     /// On the local clock.
     next_review: Millis,
 }
@@ -57,6 +61,8 @@ pub struct Chain {
     /// A number has two plans if it was made again, or two nodes that could not talk made it differently.
     repeats: BTreeMap<(u32, PlanId), StandingId>,
     pub latest: (PlanId, Repeat),
+    /// When this start first had a repeat of it, in mission time.
+    noted: Millis,
     /// The [round](Renewal::round) of the latest.
     round: u32,
     /// What each repeat that could yet be made again should read, and which plans say so.
@@ -168,6 +174,19 @@ impl Chain {
     }
 }
 
+/// Whether an order from before disk format 1.7 has stopped the standing plan under that id. It is for
+/// that id alone, and must not stop the file's others. The repeat may be of any of them.
+fn is_stopped_alone(cx: &Context, id: StandingId, (plan, repeat): (PlanId, &Repeat)) -> bool {
+    let is_old = |order: &&StandingOrder| match order.setting {
+        Setting::Cancel { id, .. } | Setting::Retry { id, .. } => id.number <= UNTOLD_ORDERS,
+        Setting::Priority(_) | Setting::Deadline(_) => false,
+    };
+    let old =
+        StandingOrders(cx.ledger.standing_orders(id).0.iter().filter(is_old).cloned().collect());
+    let tasks = cx.ledger.header(plan).map_or(0, |header| header.tasks);
+    old.called_off(tasks).contains(&repeat.last.unwrap_or(u32::MAX))
+}
+
 impl Standing {
     pub fn is_pending(&self, plan: PlanId) -> bool {
         self.pending.contains_key(&plan)
@@ -209,19 +228,18 @@ impl Standing {
         let repeat = def.repeat().expect("it is a repeat");
         let file = || {
             let file = def.standing_file().expect("it is a repeat");
-            let [own, shared] = [repeat.standing, file].map(|id| cx.ledger.standing_orders(id));
-            // An order from before disk format 1.7 is for one id alone, and must not stop the others.
-            let old = StandingOrders(own.0.difference(&shared.0).cloned().collect());
-            let tasks = cx.ledger.header(plan).map_or(0, |header| header.tasks);
-            let is_stopped = !old.0.is_empty()
-                && old.called_off(tasks).contains(&repeat.last.unwrap_or(u32::MAX));
-            if is_stopped { repeat.standing } else { file }
+            if is_stopped_alone(cx, repeat.standing, (plan, repeat)) {
+                repeat.standing
+            } else {
+                file
+            }
         };
         let file = *self.files.entry(repeat.standing).or_insert_with(file);
         let latest = (plan, repeat.clone());
         let new = || Chain {
             repeats: BTreeMap::new(),
             latest: latest.clone(),
+            noted: cx.mission_time(),
             round: def.round(),
             wanted: BTreeMap::new(),
             heads: def
@@ -360,12 +378,14 @@ impl PlansMut<'_> {
 
     /// Begins the plans whose time has come, and makes the repeats that are due to be made.
     pub fn repeat_in_time(&mut self) {
+        self.settle_dates();
         let Standing { chains, pending, next_review, .. } = &self.plans.standing;
         if chains.is_empty() && pending.is_empty() || !self.cx.is_due(*next_review) {
             return;
         }
-        let mut next = Millis::MAX;
-        if self.cx.caught_up() || self.cx.now >= ALONE {
+        let mut next = self.cx.mission_time() + MINUTE;
+        if self.cx.has_looked_around() {
+            next = Millis::MAX;
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);
                 self.renew_repeats(standing);
@@ -394,10 +414,14 @@ impl PlansMut<'_> {
     /// How far ahead this node makes repeats from this one, if that is up to it.
     fn time_ahead(&self, repeat: PlanId) -> Option<Millis> {
         let known = self.plans.get(&repeat)?;
-        let period = known.plan.def().repeat()?.period;
+        let &Repeat { period, standing, .. } = known.plan.def().repeat()?;
         let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
         if known.home == self.cx.me {
-            return Some(ahead);
+            return Some(if self.plans.standing.undated.contains_key(&standing) {
+                0
+            } else {
+                ahead
+            });
         }
         // A rover goes on leading through a cut, which may outlast the repeats that it has made.
         let stands_in = known.header.homes.contains(&self.cx.me)
@@ -423,15 +447,23 @@ impl PlansMut<'_> {
                 |plan: &Plan| !is_old || self.plans.named(&plan.def().name).next().is_none();
             // A plan that a planner gave these names already stands in for the repeat.
             let plan = known.plan.repeated(number, &self.cx.fleet)?.ok().filter(is_new);
-            if let Some(plan) =
-                plan.filter(|plan| self.lookup().check_names(plan, &BTreeSet::new()).is_ok())
-            {
+            if let Some(plan) = plan.filter(|plan| self.has_free_names(plan)) {
                 let plan = self.plans.brought_up_to_date(self.cx, plan, Some(&known.plan));
                 self.make_repeat(latest, plan, begins);
             }
             self.plans.standing.chain_mut(standing)?.deal_with(number);
         }
         Some(self.cx.mission_time() + MINUTE)
+    }
+
+    /// The repeat of a twin that was stopped alone takes no names. It becomes a rival.
+    fn has_free_names(&self, repeat: &Plan) -> bool {
+        let is_stopped = |&id: &PlanId| {
+            let twin = self.plans[&id].plan.def().repeat();
+            twin.is_some_and(|it| is_stopped_alone(self.cx, it.standing, (id, it)))
+        };
+        let twins = self.plans.of_same_file(repeat, &self.cx.fleet).filter(is_stopped);
+        self.lookup().check_names(repeat, &twins.collect()).is_ok()
     }
 
     /// Gives up on the old repeats whose names another plan makes, so that they hold no data. A home
@@ -444,7 +476,7 @@ impl PlansMut<'_> {
             let Some(number) = chain.next_to_make(self.cx, from).filter(is_old) else { return };
             let latest = self.plans.get(&chain.latest.0);
             let plan = latest.and_then(|known| known.plan.repeated(number, &self.cx.fleet)?.ok());
-            if plan.is_some_and(|plan| self.lookup().check_names(&plan, &BTreeSet::new()).is_err())
+            if plan.is_some_and(|plan| !self.has_free_names(&plan))
                 && let Some(chain) = self.plans.standing.chain_mut(standing)
             {
                 chain.deal_with(number);
@@ -608,9 +640,30 @@ impl PlansMut<'_> {
         }
     }
 
+    /// Takes an id out of its file's chain once such an order turns out to have stopped it.
+    fn set_apart_if_stopped(&mut self, standing: StandingId) {
+        let file = self.plans.standing.file_of(standing);
+        let Some(Chain { latest: (plan, repeat), .. }) = self.plans.standing.chains.get(&file)
+        else {
+            return;
+        };
+        if file == standing || !is_stopped_alone(self.cx, standing, (*plan, repeat)) {
+            return;
+        }
+        self.plans.standing.files.insert(standing, standing);
+        let mut by_id = BTreeMap::<StandingId, Vec<_>>::new();
+        for (repeat, id) in
+            self.plans.standing.chains.remove(&file).into_iter().flat_map(|it| it.repeats)
+        {
+            by_id.entry(id).or_default().push(repeat);
+        }
+        by_id.into_values().for_each(|repeats| self.note_filed_repeats(repeats));
+    }
+
     /// Every node writes the orders into the repeats that it has, since the home may have made one
     /// before it heard of them.
     pub fn follow_orders(&mut self, standing: StandingId, numbers: RangeInclusive<u32>) {
+        self.set_apart_if_stopped(standing);
         self.share_orders(standing);
         let Some(chain) = self.plans.standing.chain(standing) else { return };
         for (number, plan) in chain.plans(numbers).filter(|it| chain.repeats[it] == standing) {

@@ -99,7 +99,6 @@ fn an_upgrade_keeps_a_standing_plan_going_whose_twin_was_cancelled() {
 }
 
 #[test]
-#[should_panic(expected = "it stops with its twin")]
 fn so_it_does_if_the_home_hears_of_that_cancel_only_afterwards() {
     assert_the_other_twin_goes_on(5..NODES);
 }

@@ -12,7 +12,7 @@ use crate::node::access::PlansMut;
 use crate::node::context::Context;
 use crate::node::plans::Plans;
 use crate::plan::{Plan, Renewal, StandingId, Versions};
-use crate::time::Millis;
+use crate::time::{Millis, SOL};
 
 /// The plans that may have newer results for a repeat's inputs.
 #[derive(Debug, Default, PartialEq)]
@@ -37,7 +37,8 @@ impl Plans {
         let Some(schedule) = repeat.def().repeat() else { return Sources::default() };
         // A planner who knew of a redo would have named it. The first repeat can begin a day after that.
         let since = self.standing.chain(schedule.standing).map_or(Millis::MAX, |chain| {
-            chain.beginning_of(schedule.first).saturating_sub(schedule.start.map_or(0, |it| it.day))
+            let day = schedule.start.map_or(0, |it| it.day.min(SOL));
+            chain.beginning_of(schedule.first).saturating_sub(day).min(chain.noted)
         });
         let read = earlier.def().renewal().into_iter().flat_map(|it| it.substitutes.iter());
         let read = read.filter(|(written, name)| !name.starts_with(&**written));
