@@ -280,6 +280,10 @@ impl Client {
         self.ask(&["measured"], query).await
     }
 
+    pub async fn unread(&self, query: &LatestQuery) -> Result<View<Unread>> {
+        self.ask(&["unread"], query).await
+    }
+
     pub async fn stuck(&self, query: &PlanQuery) -> Result<View<Stuck>> {
         self.ask(&["stuck"], query).await
     }

@@ -192,6 +192,13 @@ pub fn has(archive: impl Read, name: &Path) -> Result<bool, Error> {
     Ok(false)
 }
 
+/// The path of each file and folder in the archive.
+pub fn paths(archive: impl Read) -> Result<Vec<String>, Error> {
+    let mut archive = Archive::new(archive);
+    let path = |entry: io::Result<tar::Entry<_>>| Ok(plain(&entry?.path()?).display().to_string());
+    archive.entries().and_then(|all| all.map(path).collect()).map_err(Error::Damaged)
+}
+
 /// The size of each file and folder in the archive.
 pub fn sizes(archive: impl Read) -> Result<Vec<u64>, Error> {
     let mut archive = Archive::new(archive);

@@ -9,6 +9,7 @@ mod outlook;
 mod plans;
 mod problem;
 mod revisions;
+mod unread;
 mod usage;
 mod views;
 
@@ -21,5 +22,6 @@ pub use outlook::*;
 pub use plans::*;
 pub use problem::*;
 pub use revisions::*;
+pub use unread::*;
 pub use usage::*;
 pub use views::*;

@@ -25,6 +25,7 @@ pub struct Outlook {
 }
 
 /// How many tasks are expected to be accepted at home by their deadline, with those that were.
+/// Skipped and replaced tasks are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Expected {
     pub tasks: u32,
@@ -82,6 +83,7 @@ pub enum Limit {
     UnseenInputs,
     Gates,
     UntracedInputs,
+    UnseenCopies,
 }
 
 impl fmt::Display for Expected {

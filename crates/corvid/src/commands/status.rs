@@ -1,8 +1,9 @@
 use std::cmp::Reverse;
+use std::collections::HashMap;
 
 use corvid_api::{
-    Client, Code, Error, Figures, Holding, Measured, Outlook, PlanQuery, PlanStatus, Repeat,
-    Revisions, View, ViewQuery, words,
+    Client, Code, Error, Figures, Holding, LatestQuery, Measured, Outlook, PlanQuery, PlanStatus,
+    Repeat, Revisions, Unread, View, ViewQuery, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::{show_duration, show_size};
@@ -15,6 +16,8 @@ use crate::planner::{Connection, Freshness, outlook};
 const HOLDERS_SHOWN: usize = 5;
 /// The latest, besides the first.
 const DEEDS_SHOWN: usize = 5;
+/// The latest plans of a listing, for which it looks for unread data.
+const PLANS_SEARCHED: usize = 10;
 
 /// Show how far one plan, or every plan, has come
 #[derive(clap::Args)]
@@ -36,6 +39,7 @@ struct Report {
     status: PlanStatus,
     outlook: Option<Outlook>,
     measured: Vec<Measured>,
+    unread: Option<Unread>,
     #[serde(skip_serializing_if = "Option::is_none")]
     revisions: Option<Revisions>,
 }
@@ -48,6 +52,7 @@ pub fn run(args: Args) -> Outcome {
             let query = PlanQuery { plan: status.plan.clone(), stale };
             let outlook = if_here(client.outlook(&query).await)?;
             let measured = if_here(client.measured(&query).await)?.unwrap_or_default();
+            let unread = unread(client, &status, stale).await?;
             let revisions = match client.revisions(&query).await {
                 Err(fork) if fork.code() == Some(Code::Ambiguous) => {
                     output.note(format!("warning: {fork}"));
@@ -68,9 +73,13 @@ pub fn run(args: Args) -> Outcome {
             }
             let standing = client.latest_status(&query).await?.answer;
             output.view(
-                &View { as_of, answer: Report { status, outlook, measured, revisions } },
+                &View { as_of, answer: Report { status, outlook, measured, unread, revisions } },
                 |text, report| {
                     describe(text, &standing);
+                    let warnings = report.unread.iter().flat_map(|it| [it.warning(), it.caveat()]);
+                    for warning in warnings.flatten() {
+                        text.field("warning", warning);
+                    }
                     if let Some(revisions) = &report.revisions {
                         let with = match &revisions.names()[..] {
                             [] => "the others dropped".into(),
@@ -96,14 +105,28 @@ pub fn run(args: Args) -> Outcome {
             )
         }
         None if json => output.view(&client.plans(&ViewQuery { stale }).await?, |_, _| {}),
-        None => output.view(&client.latest_plans(stale).await?, |text, plans| {
-            text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
-            for plan in plans {
-                let due = plan.due_in_s.map_or("-".to_owned(), output::due);
-                text.row([&plan.name, &plan.plan, &plan.tasks.to_string(), &due, &progress(plan)]);
+        None => {
+            let (view, mut notes) = (client.latest_plans(stale).await?, HashMap::new());
+            let begun = view.answer.iter().rev().filter(|it| it.begins_in_s.is_none());
+            for plan in begun.take(PLANS_SEARCHED) {
+                let count = unread(client, plan, stale).await?.map_or(0, |it| it.count());
+                notes.extend((count > 0).then(|| (&plan.plan, format!("; {count} unread"))));
             }
-        }),
+            output.view(&view, |text, plans| {
+                text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
+                for plan in plans {
+                    let due = plan.due_in_s.map_or("-".to_owned(), output::due);
+                    let progress =
+                        progress(plan) + notes.get(&plan.plan).map_or("", String::as_str);
+                    text.row([&plan.name, &plan.plan, &plan.tasks.to_string(), &due, &progress]);
+                }
+            })
+        }
     })
+}
+
+async fn unread(client: &Client, plan: &PlanStatus, stale: bool) -> Result<Option<Unread>, Error> {
+    if_here(client.unread(&LatestQuery { plan: plan.plan.clone(), latest: true, stale }).await)
 }
 
 /// That of the tasks that now stand for the plan's, with the counts that were checked to be up to date.

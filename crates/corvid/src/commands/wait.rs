@@ -1,7 +1,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use corvid_api::{Client, Code, Counts, Error, PlanQuery, PlanStatus, Stuck, View};
+use corvid_api::{
+    Client, Code, Counts, Error, LatestQuery, PlanQuery, PlanStatus, Stuck, Unread, View,
+};
 use corvid_core::time::Millis;
 
 use crate::exit::{Exit, Outcome};
@@ -9,12 +11,15 @@ use crate::planner::patience::{Patience, is_early};
 use crate::planner::{self, Connection, output};
 
 const RESTART: Duration = Duration::from_secs(5);
+/// How long the next folder may take to arrive, whose files are to be compared with the plan's ranges.
+const ARRIVAL: Duration = Duration::from_secs(20);
 
 /// Wait until a plan is finished
 ///
 /// Exits 0 when every task has its result or is skipped, and 3 when time is up. Exits 1 when the
 /// only tasks left are failed, disputed or cancelled, or depend on one that is, or have lost their
-/// witnesses. It goes on while a task is only failing.
+/// witnesses. It goes on while a task is only failing. It also exits 1 if the plan is finished, but
+/// sealed names or the files of a folder lie outside its ranges, and no other plan reads them.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid wait sol-3 && corvid get --plan sol-3 -o results/
@@ -28,6 +33,9 @@ pub struct Args {
     /// Wait for the tasks that revisions have put in place of the plan's
     #[arg(long)]
     latest: bool,
+    /// Exit 0 although the plan's ranges leave data out
+    #[arg(long)]
+    allow_unread: bool,
     /// Give up after this long [default: never]
     #[arg(long, value_parser = planner::duration)]
     timeout: Option<Millis>,
@@ -66,6 +74,7 @@ pub fn run(args: Args) -> Outcome {
         let mut stuck = Stuck { stuck: 0, local: 0, saved: 0, counts: Counts::default() };
         let bar = output::count_bar(0);
         let (mut answered, mut counted) = (None, Instant::now());
+        let (mut unread, mut arriving) = (Unread::default(), None);
         let (view, exit) = loop {
             let view = match status(client, &query, args.latest).await {
                 Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
@@ -85,7 +94,23 @@ pub fn run(args: Args) -> Outcome {
             bar.set_length(tasks.into());
             bar.set_position(reached.into());
             bar.set_message(counts.to_string());
-            if reached == tasks {
+            if reached == tasks && args.allow_unread {
+                break (view, Exit::Done);
+            } else if reached == tasks {
+                let (plan, latest) = (query.plan.clone(), args.latest);
+                unread = match client.unread(&LatestQuery { plan, latest, stale: false }).await {
+                    Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
+                    Err(error) if is_early(&error) && patience.pause().await => continue,
+                    unread => unread?.answer,
+                };
+                let (least, since) = arriving.get_or_insert((u32::MAX, Instant::now()));
+                if unread.coming < *least {
+                    (*least, *since) = (unread.coming, Instant::now());
+                }
+                let may_grow = unread.coming > 0 && since.elapsed() < ARRIVAL;
+                if may_grow && unread.count() == 0 && patience.pause().await {
+                    continue;
+                }
                 break (view, Exit::Done);
             }
             // Counting the stuck tasks is costly, so an old count serves for a while.
@@ -109,6 +134,13 @@ pub fn run(args: Args) -> Outcome {
         };
         drop(bar);
         output.view(&view, super::status::describe)?;
+        if let Some(caveat) = unread.caveat() {
+            output.note(format!("warning: {caveat}"));
+        }
+        if let Some(warning) = unread.warning() {
+            output.note(format!("The plan is finished, but {warning}, or pass --allow-unread."));
+            return Ok(Exit::Failed);
+        }
         let is_revised = async || {
             client.revisions(&query).await.is_ok_and(|view| !view.answer.names().is_empty())
         };

@@ -25,4 +25,5 @@ mod terms;
 mod trials;
 mod twins;
 mod undoing;
+mod unread;
 mod writing;

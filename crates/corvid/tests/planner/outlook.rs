@@ -211,3 +211,41 @@ fn a_home_that_cannot_tell_says_so_and_why() {
     let status = basin.until("desk", "status sol", |ran| ran.mentions("3 of 3 tasks on time"));
     assert!(!status.mentions("cannot tell"));
 }
+
+#[test]
+fn an_input_that_misspells_an_output_is_warned_of_and_not_expected() {
+    let basin = Basin::of(2);
+    let estimates = "kind = 'copy'\nruntime = '1s'\ndeadline = '1h'";
+    let meshes = format!(
+        "[[tasks]]\nname = 'mesh/{{i}}'\neach = {{ i = '1..4' }}\n{estimates}\ninputs = ['meshy/{{i}}/fine']\n\
+         [tasks.outputs]\ncoarse = {{ size = '1 kB' }}\nfine = {{ size = '1 kB' }}\n"
+    );
+    let map = |input| {
+        format!(
+            "[[tasks]]\nname = 'map'\n{estimates}\noutput_size = '1 kB'\ngather = true\ninputs = ['{input}']\n"
+        )
+    };
+    for (input, told) in [
+        ("mesh/{1..4}/corse", r#""mesh/1/corse", though one makes "mesh/1/coarse""#),
+        ("mesh/{1..4}/preview", r#"no task makes the input "mesh/1/preview""#),
+        ("mseh/{1..4}/fine", r#""mseh/1/fine", though one makes "mesh/1/fine""#),
+        ("mesh/{1..5}/fine", r#""mesh/5/fine", though one makes "mesh/4/fine""#),
+        ("mesh/{01..04}/fine", r#"no task makes the input "mesh/01/fine""#),
+    ] {
+        basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map(input)));
+        basin.run("r1", "check p.toml").exits(0).says(told).says("1 task: missing inputs");
+    }
+    for input in ["mesh/{1..4}/fine", "raw/{1..9}"] {
+        basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map(input)));
+        assert!(!basin.run("r1", "check p.toml").exits(0).mentions("no task makes"));
+    }
+    basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map("mesh/{1..4}/corse")));
+    basin.run("r1", "submit p.toml").exits(0).says("no task makes the input");
+    basin.run("r1", "status p").says("1 task: missing inputs");
+
+    let other = [("summary", "copy", "inputs = ['mesh/2/fin']")];
+    basin.submit("r1", "q", &other).exits(0).says(r#"though one makes "mesh/2/fine""#);
+    basin.put("r1", "mesh/3/fin", "data");
+    let other = [("remark", "copy", "inputs = ['mesh/3/fin']")];
+    assert!(!basin.submit("r1", "r", &other).exits(0).mentions("no task makes"));
+}

@@ -20,6 +20,7 @@ mod lineage;
 mod linger;
 mod measured;
 mod metrics;
+mod misspellings;
 mod orders;
 mod outlook;
 mod parts;
@@ -33,6 +34,7 @@ mod staging;
 mod submit;
 mod surplus;
 mod turns;
+mod unread;
 mod usage;
 mod view;
 mod why;
@@ -162,6 +164,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(outlook::outlook))
         .routes(routes!(measured::measured))
         .routes(routes!(plans::stuck))
+        .routes(routes!(unread::unread))
         .routes(routes!(history::history))
         .routes(routes!(plans::tasks))
         .routes(routes!(plans::selection))

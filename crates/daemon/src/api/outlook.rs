@@ -122,7 +122,22 @@ impl Api {
         let found = self.study(stale, take, |parts, _| {
             (Vec::from_iter(parts.iter().map(|it| with_stuck(it.plan.clone()))), parts)
         });
-        let (states, parts) = found.await?.answer;
+        let (mut states, parts) = found.await?.answer;
+        for (state, stuck) in &mut states {
+            let plan = state.definition.clone().expect("a supplied plan is defined");
+            if !state.count(&[state.all()]).contains_key(&Stage::Waiting) {
+                continue;
+            }
+            let (_, misspelt) = self.misspellings_among(plan, Vec::new()).await?;
+            // A result shows that the name exists somewhere.
+            let has_run = |tasks: &[Range<u32>]| {
+                let mut stages = state.count(tasks).into_keys();
+                stages.any(|it| matches!(it, Stage::Local | Stage::Saved | Stage::Accepted))
+            };
+            for it in misspelt.iter().filter(|it| !has_run(&it.waiting)) {
+                *stuck = union(stuck, &it.waiting);
+            }
+        }
         let take = move |node: &Inspector| {
             let inquiries = states
                 .iter()
@@ -137,10 +152,12 @@ impl Api {
         Ok(Json(outlook.await?))
     }
 
-    /// The tasks of a new plan that would wait behind a stopped one of another.
+    /// The tasks of a new plan that would wait behind a stopped one of another, or for a misspelt input.
     pub async fn stuck_if_submitted(&self, plan: Arc<Plan>) -> Result<Vec<Range<u32>>> {
+        let (plan, misspelt) = self.misspellings(plan).await?;
         let take = move |node: &Inspector| Ok(node.state_if_submitted(plan));
-        Ok(self.study(true, take, |state, _| with_stuck(state).1).await?.answer)
+        let stuck = self.study(true, take, |state, _| with_stuck(state).1).await?.answer;
+        Ok(misspelt.iter().fold(stuck, |stuck, it| union(&stuck, &it.waiting)))
     }
 
     pub async fn preview_plan(&self, plan: Plan) -> Result<(model::Outlook, Vec<OtherPlan>)> {
@@ -149,6 +166,10 @@ impl Api {
         let take = move |node: &Inspector| PlanPreview::of(node, plan, &stuck).ok_or_else(absent);
         Ok(self.study(true, take, |preview, _| preview.answer()).await?.answer)
     }
+}
+
+fn union(a: &[Range<u32>], b: &[Range<u32>]) -> Vec<Range<u32>> {
+    ranges_of(BTreeSet::from_iter(a.iter().chain(b).cloned().flatten()))
 }
 
 /// What a node knows that bears on a plan which it has not been given.
@@ -298,6 +319,7 @@ fn loss(
             | Limit::Runway
             | Limit::Restarts
             | Limit::UnseenInputs
+            | Limit::UnseenCopies
             | Limit::UntracedInputs
     );
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
@@ -378,6 +400,10 @@ fn loss(
         Limit::UnseenInputs => (
             model::Limit::UnseenInputs,
             format!("late unless their holder already has their inputs from {named}"),
+        ),
+        Limit::UnseenCopies => (
+            model::Limit::UnseenCopies,
+            format!("late unless other nodes have their inputs, and take them over from {named}"),
         ),
         Limit::UntracedInputs => {
             let away = if named.is_empty() { "a node that is cut off" } else { &named };

@@ -58,7 +58,7 @@ pub async fn check(
 ) -> Result<Json<Checked>> {
     let (plan, source, _turn) = api.read_plan(file, body).await?;
     let (name, tasks) = (plan.def().name.clone(), plan.task_count());
-    let absences = api.absences(&plan);
+    let (plan, cautions) = api.cautions(plan).await?;
     let submission = api.prepare(plan).await?;
     let weigh = move |node: &Node, now| {
         let warnings = node.check_submission(&submission);
@@ -73,7 +73,7 @@ pub async fn check(
         Ok(weighed) => weighed,
         Err(refusal) => return Err(api.explain(refusal, Some(source)).await),
     };
-    warnings.extend(absences);
+    warnings.extend(cautions);
     let (outlook, others) = match known {
         Some(id) => {
             (api.outlook(id.to_string(), true).await.ok().map(|it| it.0.answer), Vec::new())
@@ -103,6 +103,14 @@ impl Api {
             parse_compact_plan(&source, &fleet).map(|plan| (plan, source, turn))
         });
         parsed.await.map_err(invalid)
+    }
+
+    /// Gives the plan back, with the warnings of missing programs and misspelt inputs.
+    async fn cautions(&self, plan: Plan) -> Result<(Plan, Vec<String>)> {
+        let mut warnings = self.absences(&plan);
+        let (plan, misspelt) = self.misspellings(plan).await?;
+        warnings.extend(misspelt.iter().map(ToString::to_string));
+        Ok((plan, warnings))
     }
 
     fn absences(&self, plan: &Plan) -> Vec<String> {
@@ -158,7 +166,8 @@ impl Api {
         source: Option<Source>,
         author: Author,
     ) -> Result<Json<Submitted>> {
-        let (name, absences) = (plan.def().name.clone(), self.absences(&plan));
+        let name = plan.def().name.clone();
+        let (plan, cautions) = self.cautions(plan).await?;
         let submission = self.prepare(plan).await?;
         let submit = move |node: &mut Node, now| {
             let mut reply = node.submit_checked(now, submission)?;
@@ -176,7 +185,7 @@ impl Api {
         let Reply::Submitted { plan, tasks, known_before, mut warnings } = reply else {
             unreachable!("a submission is answered with its plan");
         };
-        warnings.extend(absences);
+        warnings.extend(cautions);
         warnings.extend(shortage.map(|Shortage { needed_bytes, free_bytes }| {
             format!(
                 "this node's disk will be full: results of {} are to come, and it has room for {}; \

@@ -102,6 +102,8 @@ pub enum Limit {
     Gates,
     /// They gather too many inputs to trace, and some node has no way home in time.
     UntracedInputs,
+    /// Their holder is silent, and has saved data on other nodes, which may be their inputs.
+    UnseenCopies,
 }
 
 impl Limit {
@@ -109,7 +111,11 @@ impl Limit {
     pub fn is_doubt(self) -> bool {
         matches!(
             self,
-            Self::BeyondForecast | Self::UnseenInputs | Self::Gates | Self::UntracedInputs
+            Self::BeyondForecast
+                | Self::UnseenInputs
+                | Self::Gates
+                | Self::UntracedInputs
+                | Self::UnseenCopies
         )
     }
 }

@@ -83,6 +83,14 @@ impl Plan {
         args
     }
 
+    /// The path that the task reads in its input at that position, unless it reads that whole.
+    pub(super) fn file(&self, task: u32, position: u32) -> Option<String> {
+        let groups = self.block(task).file_groups();
+        let group = groups.partition_point(|it| it[1] < position);
+        groups.get(group).filter(|it| it[0] <= position)?;
+        self.args_and_files(task).into_iter().nth_back(groups.len() - 1 - group)
+    }
+
     /// By their positions, the inputs of which the task reads one file, and its path.
     pub fn files(&self, task: u32) -> BTreeMap<u32, String> {
         let groups = self.block(task).file_groups();

@@ -168,9 +168,8 @@ fn tasks_that_only_one_node_can_run_have_only_its_slots() {
     assert!((95.0..120.0).contains(&all.on_time) && all.losses[&Limit::Slots] > 270.0, "{all:?}");
 }
 
-/// A known issue. The frames are saved, and the others claim the work in time.
+/// The frames are saved, and the others claim the work in time.
 #[test]
-#[should_panic(expected = "too gloomy")]
 fn the_work_of_a_lost_rover_is_expected_while_its_leases_run() {
     let step = |name, input: &str| {
         let keys =

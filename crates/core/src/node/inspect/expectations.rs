@@ -70,6 +70,8 @@ pub(super) enum Fate {
     OnTime,
     /// Accepted by an earlier release, before or after a deadline that has passed.
     Untimed,
+    /// Nothing was due, so it is neither on time nor missed.
+    Skipped,
     Lost(Limit),
     /// The same, with their holder.
     LostAt(Limit, NodeId),
@@ -161,6 +163,8 @@ pub struct Inquiry {
     pub(super) sources: BTreeMap<u32, Sources>,
     /// The trips from every node, for each [`Sources::untraced`].
     pub(super) untraced: BTreeMap<Pending, Vec<Pending>>,
+    /// The silent holders whose tasks' inputs may be on other nodes.
+    pub(super) with_copies: BTreeSet<NodeId>,
     pub(super) reckoning: Reckoning,
     /// How many of the [`Fate::Untimed`] tasks were late.
     pub(super) late: u32,
@@ -226,8 +230,8 @@ fn open(fates: &Fates) -> impl Iterator<Item = (&Pending, f64)> {
 
 impl Inquiry {
     pub fn answer(self) -> Outlook {
-        let Self { fates, rivals, pending, sources, untraced, reckoning, late, room_bytes } = self;
-        let mut prospects = reckoning();
+        let Self { fates, rivals, pending, sources, untraced, late, room_bytes, .. } = self;
+        let mut prospects = (self.reckoning)();
         let place = |kind: &Pending| pending.partition_point(|(it, _)| it < kind);
         let doubts = BTreeMap::from_iter(untraced.iter().filter_map(|(kind, trips)| {
             let trips = trips.iter().map(|trip| (trip.node, &prospects[place(trip)]));
@@ -276,6 +280,7 @@ impl Inquiry {
         for (&(block, priority, fate), &count) in &fates {
             let tasks = f64::from(count);
             let (share, losses, futures) = match fate {
+                Fate::Skipped => continue,
                 Fate::OnTime => (1.0, Vec::new(), None),
                 Fate::Untimed => (1.0 - late, vec![(Limit::Overdue, late)], None),
                 Fate::Lost(limit) => (0.0, vec![(limit, 1.0)], None),
@@ -288,6 +293,12 @@ impl Inquiry {
                     let cause = |limit| match limit {
                         Limit::Slots | Limit::Links | Limit::FullDisk if kind.may_be_empty => {
                             Limit::Gates
+                        }
+                        Limit::SilentHolder | Limit::Unaware
+                            if kind.step == NextStep::RunThere
+                                && self.with_copies.contains(&kind.node) =>
+                        {
+                            Limit::UnseenCopies
                         }
                         limit => limit,
                     };

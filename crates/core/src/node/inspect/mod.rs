@@ -28,6 +28,7 @@ mod stuck;
 mod taint;
 mod tasks;
 mod ties;
+mod unread;
 mod why;
 
 use std::cell::OnceCell;
@@ -52,6 +53,7 @@ pub use self::standing::NamedRepeats;
 pub use self::stuck::{Bar, Obstacle};
 pub use self::taint::{Taint, Untraced};
 pub use self::tasks::TaskReport;
+pub use self::unread::Folder;
 pub use self::why::{Hold, Wait};
 use super::Node;
 pub use super::names::Unreadable;

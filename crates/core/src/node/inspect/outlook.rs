@@ -1,9 +1,10 @@
 //! Asking the policy about a plan. The ledger's runs of tasks are gathered into a few kinds, on the
 //! node's thread, and the [`Inquiry`] that this gives is answered elsewhere.
 
+mod claimable;
 mod hindrances;
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -215,6 +216,7 @@ impl<'a> Inspector<'a> {
             late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.untimed_late_tasks(id)),
             room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
             sources: survey.sources.into_iter().map(|(it, number)| (number, it)).collect(),
+            with_copies: own.map(|own| self.holders_with_unseen_copies(own)).unwrap_or_default(),
             untraced,
             fates,
             rivals,
@@ -231,6 +233,7 @@ impl<'a> Inspector<'a> {
             Vec::from_iter(view.fleet.ids().filter(|&it| self.report(it).is_short_of_links));
         let is_short = |node| short.binary_search(&node).is_ok();
         let arrival = LazyCell::new(|| self.arrival(view, subject));
+        let leads = &Cell::new(if survey.is_own { claimable::LOOKS } else { 0 });
         for block in known.plan.blocks() {
             let Range { start, end } = block.tasks;
             runs = &runs[runs.partition_point(|(tasks, _)| tasks.end <= start)..];
@@ -243,7 +246,10 @@ impl<'a> Inspector<'a> {
                         } else {
                             known.by_inputs(tasks, block)
                         };
-                        parts.into_iter().map(move |(tasks, inputs)| (tasks, *cell, lent, inputs))
+                        let parts = parts
+                            .into_iter()
+                            .flat_map(move |it| self.by_reach(subject, cell, it, leads));
+                        parts.map(move |(tasks, inputs)| (tasks, *cell, lent, inputs))
                     })
                 });
             let (mut model, mut hosts) = (None, BTreeMap::new());
@@ -388,7 +394,7 @@ impl<'a> Inspector<'a> {
             Stage::Failing | Stage::Disputed | Stage::Failed | Stage::Cancelled => {
                 Err(Fate::Lost(Limit::Stopped))
             }
-            Stage::Skipped => Err(Fate::Lost(Limit::MissingInputs)),
+            Stage::Skipped => Err(Fate::Skipped),
             _ if due <= view.now => Err(Fate::Lost(Limit::Overdue)),
             Stage::Local | Stage::Saved => {
                 let maker = live_runs(cell).next().map_or(view.me, |run| run.id.start.node);

@@ -657,7 +657,9 @@ impl PlansMut<'_> {
         {
             by_id.entry(id).or_default().push(repeat);
         }
-        by_id.into_values().for_each(|repeats| self.note_filed_repeats(repeats));
+        for repeats in by_id.into_values() {
+            self.note_filed_repeats(repeats);
+        }
     }
 
     /// Every node writes the orders into the repeats that it has, since the home may have made one

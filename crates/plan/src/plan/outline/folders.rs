@@ -22,7 +22,7 @@ impl Plan {
             return table.all_inputs().find_map(|input| outermost(input, folders));
         }
         let mut inputs = self.input_templates();
-        inputs.find_map(|it| around(it, folders).find(|dir| it.first_under(dir).is_some()))
+        inputs.find_map(|it| it.folders_around(folders).find(|dir| it.first_under(dir).is_some()))
     }
 
     pub fn outputs_in(&self, folders: &Folders) -> BTreeSet<String> {
@@ -37,13 +37,18 @@ fn outermost<'t>(text: &'t str, folders: &Folders) -> Option<&'t str> {
     text.match_indices('/').map(|(at, _)| &text[..=at]).find(|&it| folders.contains(it))
 }
 
-/// The folders in which the template may have names.
-fn around<'a>(template: &'a Template, folders: &'a Folders) -> impl Iterator<Item = &'a str> {
-    let head = template.head.as_str();
-    let above = outermost(head, folders);
-    let after = folders.range::<str, _>((Bound::Excluded(head), Bound::Unbounded));
-    let is_below = move |folder: &&str| above.is_none() && folder.starts_with(head);
-    above.into_iter().chain(after.map(String::as_str).take_while(is_below))
+impl Template {
+    /// The folders in which it may have names.
+    pub(in crate::plan) fn folders_around<'a>(
+        &'a self,
+        folders: &'a Folders,
+    ) -> impl Iterator<Item = &'a str> {
+        let head = self.head.as_str();
+        let above = outermost(head, folders);
+        let after = folders.range::<str, _>((Bound::Excluded(head), Bound::Unbounded));
+        let is_below = move |folder: &&str| above.is_none() && folder.starts_with(head);
+        above.into_iter().chain(after.map(String::as_str).take_while(is_below))
+    }
 }
 
 fn texts_in<'t>(texts: impl Iterator<Item = &'t str>, folders: &Folders) -> BTreeSet<String> {
@@ -57,7 +62,7 @@ fn names_in<'t>(
 ) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
     for template in templates.take_while(|_| !folders.is_empty()) {
-        for folder in around(template, folders) {
+        for folder in template.folders_around(folders) {
             let _ = template.starting_with(folder, &mut |name| {
                 names.insert(name.to_owned());
                 ControlFlow::<()>::Continue(())

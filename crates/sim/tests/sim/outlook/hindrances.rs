@@ -1,9 +1,10 @@
 //! Tasks that have slots enough, and still cannot be on time.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::{Command, Sealing};
 use corvid_core::node::inspect::Outlook;
 use corvid_core::policy::Limit;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -175,4 +176,77 @@ mod known_issues {
         assert_eq!(on_time(500), 0.0);
         assert_eq!(on_time(600), 0.0, "expected on time");
     }
+}
+
+/// Nodes tell whom they meet at different times, so for a while one of them seems to be all that joins the rest.
+#[test]
+fn a_node_in_contact_has_a_way_home_though_the_only_known_one_led_through_a_lost_rover() -> Outcome
+{
+    for (lost_min, later_min) in (10..200).step_by(20).flat_map(|it| [(it, 1), (it, 16)]) {
+        for is_retired in [true, false] {
+            let plan = tasks("t/{1..4}", "1s", "1h", "near = 'rover-1'\ninputs = ['raw/a']");
+            let submitted = lost_min + later_min;
+            let submit =
+                format!("[[submit]]\nat = '{submitted}m'\nnode = 'lander-1'\nplan = 'p.toml'");
+            let script = Script::new().rovers(3, "1 GB").landers(1).with(&submit);
+            let mut world = script.file("p.toml", &format!("name = 'p'\n{plan}")).start();
+            let all @ [_, restarted, lost, home] =
+                world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
+            world.connect_all(&all, FAST);
+            world.run_until(lost_min * MINUTE)?;
+            world.inject(lost, FaultKind::Destroy);
+            if is_retired {
+                world.command(home, Command::Retire(lost))?;
+            }
+            world.inject(restarted, FaultKind::Crash { lasting: SECOND });
+            world.run_until(submitted * MINUTE + 2 * SECOND)?;
+            let all = outlook(&world, "lander-1").all;
+            assert!(all.on_time > 3.9, "{lost_min} {later_min} {is_retired}: {all:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn skipped_tasks_are_neither_on_time_nor_missed() -> Outcome {
+    let plan = tasks("t/{i}", "1s", "1h", "each = { i = '1..8' }\ninputs = ['raw/{i}']");
+    let mut world = Script::new().rovers(4, "1 GB").submit("rover-1", &plan).start();
+    world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+    world.run_for(MINUTE)?;
+    (1..=3).for_each(|i| world.put_now(NodeId(0), &format!("raw/{i}"), 100).unwrap());
+    let sealing = Sealing { prefix: "raw/".into(), empty: false, partial: false };
+    world.command(NodeId(0), Command::Seal(sealing))?;
+    world.run_for(10 * MINUTE)?;
+    let all = outlook(&world, "rover-1").all;
+    assert_eq!((all.tasks, all.on_time, all.losses.len()), (3.0, 3.0, 0), "{all:?}");
+    Ok(())
+}
+
+/// Another lander has all the frames, and the home has none.
+#[test]
+fn the_work_of_a_lost_rover_is_in_doubt_if_it_has_saved_data_on_other_nodes() -> Outcome {
+    for has_saved in [true, false] {
+        let keys = "each = { i = '1..40' }\nnear = 'rover-4'\ninputs = ['raw/rover-4/{i}']";
+        let script = Script::new().rovers(4, "1 GB").landers(3);
+        let mut world = script.submit("lander-1", &tasks("t/{i}", "60s", "2h", keys)).start();
+        let [lost, home, near, far] = world.ids(["rover-4", "lander-1", "lander-2", "lander-3"]);
+        world.connect_all(&[NodeId(0), NodeId(1), NodeId(2), home, near, far], FAST);
+        world.connect(lost, near, FAST);
+        world.run_for(2 * MINUTE)?;
+        world.cut(home, near);
+        world.cut(home, far);
+        for i in (1..=40).filter(|_| has_saved) {
+            world.put_now(lost, &format!("raw/rover-4/{i}"), 100_000).unwrap();
+        }
+        world.run_for(MINUTE)?;
+        world.inject(lost, FaultKind::Destroy);
+        let mut least = f64::MAX;
+        while world.now() < 2 * HOUR {
+            world.run_for(2 * MINUTE)?;
+            least = least.min(outlook(&world, "lander-1").all.high);
+        }
+        assert_eq!(audited(world).on_time, if has_saved { 40 } else { 0 });
+        assert_eq!(least > 36.0, has_saved, "at most {least:.0} of 40");
+    }
+    Ok(())
 }

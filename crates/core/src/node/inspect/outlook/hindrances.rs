@@ -2,6 +2,7 @@
 //! hosts that never stay up, and inputs on other nodes than the holder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::Subject;
 use crate::fleet::Forecast;
@@ -10,7 +11,7 @@ use crate::ledger::task::TaskCell;
 use crate::node::inspect::stage::live_runs;
 use crate::node::inspect::{Inspector, Stage};
 use crate::node::plans::Known;
-use crate::plan::Block;
+use crate::plan::{Block, Outline, Plan};
 use crate::policy::{Limit, View};
 use crate::time::{Millis, SECOND};
 
@@ -23,6 +24,8 @@ const LOOKS_FOR_GATHERS: u32 = 16_384;
 const LOOKS_FOR_OTHERS: u32 = 1024;
 /// A task with more inputs than this counts as one that gathers.
 const FEW_INPUTS: u32 = 16;
+/// The other plans whose outputs a plan's inputs are compared with.
+const MOST_LOOKALIKES: usize = 16;
 
 /// When a node with slots has a plan.
 #[derive(Clone, Copy)]
@@ -67,6 +70,22 @@ pub(super) fn gathers(block: &Block) -> bool {
 }
 
 impl Inspector<'_> {
+    /// Some plans that make names in the same folders as these.
+    pub fn makers_beside(&self, names: &Outline) -> Vec<Arc<Plan>> {
+        let folders = names.prefixes();
+        let folders = folders.filter_map(|it| Some(&it[..=it.iter().rposition(|&b| b == b'/')?]));
+        let makers = self.node.plans.makers_under(folders).into_iter().take(MOST_LOOKALIKES);
+        makers.filter_map(|id| self.plan(id).cloned()).collect()
+    }
+
+    /// Whether this node has the name, knows a task that makes it, or knows that it will never exist.
+    pub fn accounts_for(&self, name: &str) -> bool {
+        self.producer(name).is_some()
+            || !self.copies(name).is_empty()
+            || self.is_void(name)
+            || self.node.plans.is_of_unmade_repeat(&self.node.cx, name, true)
+    }
+
     /// Only a node without slots, such as one on Earth, may have to wait for a pass.
     pub(super) fn arrival(&self, view: &View<'_>, subject: &Subject<'_>) -> Arrival {
         let (cx, known) = (&self.node.cx, subject.known);
