@@ -4,8 +4,6 @@ Developers that are models read these in the code, as what their fixes leave ove
 
 - [The feed announces an unconfirmed result once a flagged task that it was built on cannot finish.](unverified-result-is-announced.md)
 - [One node's two cut runs can outvote its whole one, if its or the minter's fleet file is outdated and names no other host.](old-fleet-file-lets-one-node-outvote.md)
-- [In a fleet of over 128 nodes, two datasets of one name are not flagged while the keepers of one meet no node that ferries.](large-fleet-misses-stranded-clash.md)
-- [`why` can call a dataset released although no release covers its copy.](release-misses-data-on-far-rovers.md)
 - [A flagged task waits for another host whose disk has no room for its inputs.](only-able-node-never-runs-again.md)
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.

@@ -13,7 +13,21 @@ A name is bound for good, so the real bytes were then refused. Python stored mix
 The first reading comes before any byte is sent, and the comparison before the body ends, so a failure binds nothing.
 It costs the client one more reading and hash of each file, which was not timed.
 
-Nothing can show that a file which stands still for both readings is finished.
+## A file that stands still
+
+A timer ran `put --each` while a camera was between two writes. Half a frame was bound, and the whole one was then refused.
+
+| Option | Result |
+| --- | --- |
+| Search `/proc` for writers | Sees no other user's processes, and no other container's |
+| Wait until every file is some seconds old | Delays each urgent put, and misses a writer that pauses for longer |
+| **A read lease** | Chosen. The kernel refuses it while any process can write. It needs the file's owner or root, and NFS and SMB refuse it for other causes |
+| **Age, where that says too little** | Chosen: 10 s without a lease, and 2 s for what is found in a folder, since its writer may open it anew for each part |
+
+A writer is waited for 2 s, since a child that has yet to `exec` holds its parent's files. The cost is those 2 s for a fresh folder, and that a temporary file must be closed before it is put by its path.
+Nothing shows a writer that closes the file and pauses for longer. NFS and SMB were not tried. The tests are in crates/corvid/tests/planner/data/feeding.rs.
+
+`--number` keeps a list on disk. A file's place in the sorted folder changes when old files go, and the node forgets the attributes of data that has left it.
 
 ## Closed input
 
