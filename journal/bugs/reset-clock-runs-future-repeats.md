@@ -12,12 +12,14 @@ Meanwhile its profile keeps the last time that it trusted. Otherwise a second re
 **A wrong turn.** The first fix refused the plan while the clock was in doubt. That covered every case below, but a cut-off node must take plans, and the swarm said so (seeds 3000000008 and 2460000089, among others).
 Letting the simulated planner ask again only excused the refusal. Both were undone.
 
-**Still open.** Nothing tells the node how long it was off, so after a reset the repeats are early by that time, plus the age of its last profile. A clock that is ahead still makes them late.
-A whole fix must date the plan again once the clock is corrected. An archive, or a fleet's only other node, goes by its own clock.
+**The second fix.** Nothing tells the node how long it was off, but once its clock is corrected it knows how long ago it took the plan. A header's date can only fall,
+and other nodes would run a misdated repeat at once. So while the doubt lasts the node makes each repeat only as it begins, and then gives the next its true date.
+A file can also give the first repeat a mission time, which no clock changes. Refusing a file without one was rejected for the reason above.
 
-**Test.** `a_reset_clock_dates_a_standing_plan_by_its_disk_however_often_it_restarts` in crates/core/tests/nodes/wall_clocks.rs.
-Beside it, `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` is expected to fail.
+**Still open.** If the node restarts before it meets another, it forgets when it took the plan, and the first date stands. `submit` warns of that.
+A record on disk would help only if the clock kept its error over the restart, which a reset one does not. An archive, or a fleet's only other node, goes by its own clock.
 
-**Cost.** On a node whose clock is behind its disk, the first repeat waits until the clock is corrected.
+**Test.** `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` and `a_fast_clock_makes_no_repeat_late` in crates/core/tests/nodes/wall_clocks.rs failed before.
+`a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted` is expected to fail.
 
-A plan that is taken under a fast clock has late repeats. `a_fast_clock_makes_no_repeat_late` is expected to fail.
+**Cost.** On a node whose clock is behind its disk, the first repeat waits until the clock is corrected. A node that has only letters hands no repeat out ahead while it is in doubt.

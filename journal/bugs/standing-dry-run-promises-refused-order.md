@@ -6,10 +6,9 @@
 
 **Cause.** `preview_orders` in crates/daemon/src/api/outlook.rs chooses among the tasks that now stand. `choose_repeats` in repeats.rs first checks the selection against the unrevised repeat.
 
-**Fix.** The dry run makes the order's own check, `choose_repeats`, so both are refused.
+**Fix.** The dry run makes the order's own check, `choose_repeats`. That takes the tasks that revisions have added to the named repeats too.
+An order that names only such tasks goes to those revisions, and leaves the standing plan as it is.
 
-**Left.** The refusal itself, which 0.5.0 has too. An order for a standing plan cannot name a task that only a revision added. Name the repeat instead. No fix for that was tried.
-
-**Test.** `a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added` in crates/corvid/tests/planner/standing.rs failed without the fix. The tester's script and its control pass.
+**Test.** `a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added` in crates/corvid/tests/planner/standing.rs failed without the fix. So did `an_order_for_a_standing_plan_can_name_a_task_that_a_revision_added`. The tester's script and its control pass.
 
 **Cost.** Such a dry run looks at each named repeat that has been made. It was not timed.

@@ -14,4 +14,4 @@ In the control it has the lesser.
 
 **Test.** [The script](../../tests/bugs/upgrade-stops-surviving-standing-plan/README), which failed before and passes now.
 `an_upgrade_keeps_a_standing_plan_going_whose_twin_was_cancelled` in crates/core/tests/nodes/standing/rollouts.rs fails without the fix.
-The test after it is expected to fail: the plan still stops if its home hears of the cancel only after its upgrade. [The rule has since been narrowed](old-order-splits-standing-plan.md).
+So does the test after it, in which the cancel comes after the upgrade. A node therefore decides again when an old order comes, and a stopped twin's repeats take no names from the other. [The rule has since been narrowed](old-order-splits-standing-plan.md).

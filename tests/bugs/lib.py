@@ -397,8 +397,9 @@ class Fleet:
             broken(f"submit on {name} exited {result.code}: {result.text}")
 
     def wait(self, name: str, plan_name: str, seconds: int) -> bool:
-        """Says whether the whole plan was accepted in time."""
-        return self.cli(name, "wait", plan_name, "--timeout", f"{seconds}s", timeout=seconds + 5).code == 0
+        """Says whether the whole plan was accepted in time, though its ranges may leave data unread."""
+        ended = self.cli(name, "wait", plan_name, "--timeout", f"{seconds}s", timeout=seconds + 5)
+        return ended.code == 0 or "The plan is finished, but no task reads" in ended.text
 
     def counts(self, name: str, plan_name: str) -> dict[str, int]:
         """How many of the plan's tasks are in each state."""
