@@ -48,6 +48,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Collapsing old state](decisions/collapse.md)
 - [Confirming an unsure run](decisions/confirming-unsure-runs.md)
 - [Copy tokens](decisions/copy-tokens.md)
+- [Data that no task reads](decisions/data-that-no-task-reads.md)
 - [Driving the core without waiting for the disk](decisions/driver.md)
 - [Editions: a gather's result from what has come](decisions/editions.md)
 - [Escrow of the right to accept](decisions/escrow-of-acceptance.md)
@@ -320,7 +321,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A library with two resolutions lost its coarse bands](bugs/classify-drops-coarse-bands.md)
 - [A limit that the node inherited cut a run](bugs/inherited-limit-cuts-sure-run.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
-- [A lone home that is only ever up briefly makes no repeats](bugs/briefly-up-home-makes-no-repeats.md)
+- [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
@@ -862,7 +863,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The lease of a retired node's old task began again](bugs/ended-lease-begins-again.md)
 - [The limits of the manual](bugs/limits-of-the-manual.md)
 - [The only node that could run a task never made a third run](bugs/only-able-node-never-runs-again.md)
-- [The outlook gives up on work that others are about to claim](bugs/outlook-gives-up-on-lost-rover.md)
+- [The outlook gave up on work that others were about to claim](bugs/outlook-gives-up-on-lost-rover.md)
 - [The outlook ignored second runs](bugs/outlook-ignores-second-runs.md)
 - [The outlook said that a rover had not heard of a plan that it was running (W6)](bugs/w6-unaware-holder.md)
 - [The path of `{output}` made runs differ](bugs/output-path-makes-runs-differ.md)
