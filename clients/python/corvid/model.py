@@ -375,6 +375,8 @@ class Revisions(TypedDict):
     parts: list[Part]
     history: list[Part]
     tasks: int
+    withdrawn: int
+    outdated: int
     progress: Stuck
 
 

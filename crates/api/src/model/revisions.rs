@@ -49,6 +49,11 @@ pub struct Revisions {
     #[serde(default)]
     pub history: Vec<Part>,
     pub tasks: u32,
+    /// Of those tasks, as in a plan's status.
+    #[serde(default)]
+    pub withdrawn: u32,
+    #[serde(default)]
+    pub outdated: u32,
     pub progress: Stuck,
 }
 

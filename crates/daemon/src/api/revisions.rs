@@ -97,6 +97,7 @@ pub async fn revisions(
     api.check_up_to_date(latest.clone(), stale).await?;
     let take = move |node: &Inspector| {
         let (mut parts, mut states) = (Vec::new(), Vec::new());
+        let taint = node.taint().clone();
         for (id, tasks) in latest {
             let (state, plan) = view::supplied_plan(node, &id.to_string())?;
             parts.push(part(id, &plan, &tasks));
@@ -107,11 +108,22 @@ pub async fn revisions(
             let own = 0..plan.def().revision()?.own;
             Some(part(id, plan, &[own]))
         });
-        Ok((parts, history.collect(), states))
+        Ok((parts, history.collect(), states, taint))
     };
-    let counted = api.study(stale, take, |(parts, history, states), _| {
+    let counted = api.study(stale, take, |(parts, history, states, taint), _| {
         let tasks = parts.iter().flat_map(|part| &part.ranges).map(|[from, to]| to - from).sum();
-        Revisions { parts, history, tasks, progress: plans::count_stuck(&states) }
+        let invalid = taint.count(
+            states.iter().flat_map(|it| it.tasks.iter().map(|run| (it.plan.id, run.clone()))),
+        );
+        let (withdrawn, outdated) = (invalid.withdrawn, invalid.outdated);
+        Revisions {
+            parts,
+            history,
+            tasks,
+            withdrawn,
+            outdated,
+            progress: plans::count_stuck(&states),
+        }
     });
     Ok(Json(counted.await?))
 }
@@ -163,10 +175,7 @@ impl Api {
         });
         let Err((task, cause)) = checked.await?.answer? else { return Ok(()) };
         let message = self.inspect(move |node| {
-            let name = view::task_name(node, task);
-            let withdrawal = node.withdrawal(task).map(|found| view::withdrawal(node, found));
-            let also = withdrawal.map_or(String::new(), |it| format!("{}, and ", it.phrase(&name)));
-            format!("{name} {also}{}", view::outdated(node, task, cause).text)
+            format!("{} {}", view::task_name(node, task), view::outdated(node, task, cause).text)
         });
         Err(refuse(Code::Ambiguous, message.await?))
     }

@@ -88,6 +88,8 @@ fn a_revision_of_its_input_does_not_revive_a_withdrawn_task() {
     basin.correct("meshes", &say("mesh", "second")).says("plan routes has withdrawn tasks");
     basin.run("l1", "get route --latest").exits(1).says("withdrawn (steep)");
     assert_eq!(basin.run("l1", "get slope --latest --timeout 60s").exits(0).out, "second\n");
+    let rest = basin.run("l1", "get --plan routes --latest -o out").exits(1);
+    rest.says("1 accepted result").says("1 left out as withdrawn");
     let file = copy("route", "mesh") + &copy("slope", "mesh");
     basin.correct("routes", &file);
     assert_eq!(basin.run("l1", "get route --latest").exits(0).out, "second\n");
@@ -136,6 +138,7 @@ fn the_status_of_a_revised_plan_has_the_record_of_its_revision() {
     basin.correct("p", &say("a", "second"));
     basin.run("l1", "withdraw p@r1 --reason worse").exits(0);
     basin.run("l1", "status p").says("revised as p@r1").says("1 task of p@r1 withdrawn");
+    assert_eq!(basin.run("l1", "status p --json").json()["answer"]["revisions"]["withdrawn"], 1);
 }
 
 #[test]

@@ -15,11 +15,13 @@ pub struct Ancestry {
 }
 
 impl Ancestry {
-    /// Refuses a task that is outdated, unless only by a version that a planner has named.
+    /// Refuses a task that is outdated, unless only by a version that a planner has named. It leaves
+    /// one that is withdrawn to be refused by itself, so that the rest of its plan can be read.
     pub fn check(&self, mut tasks: impl Iterator<Item = TaskId>) -> Result<(), (TaskId, Outdated)> {
-        tasks.try_for_each(|task| match self.taint.validity(task).outdated {
-            Some(cause) if !cause.is_named => Err((task, cause)),
-            _ => Ok(()),
+        tasks.try_for_each(|task| {
+            let validity = self.taint.validity(task);
+            let cause = validity.outdated.filter(|it| !it.is_named && !validity.withdrawn);
+            cause.map_or(Ok(()), |cause| Err((task, cause)))
         })
     }
 }
