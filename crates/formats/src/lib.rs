@@ -5,6 +5,7 @@
 //! the cause. `read_*` takes a path; `parse_*` takes a [`Source`], which is a name and text.
 
 mod block;
+mod cells;
 pub mod finding;
 mod fleet;
 mod needs;

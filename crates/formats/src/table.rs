@@ -4,8 +4,10 @@ use std::cell::OnceCell;
 
 use csv::{ReaderBuilder, StringRecord};
 
+use crate::cells::{self, is_digits};
 use crate::quotes::record_length;
 use crate::source::{Error, Source};
+use crate::values::parse_rate;
 
 /// How many lines of titles and notes may stand above the header.
 const MAX_LINES_ABOVE: usize = 50;
@@ -26,6 +28,8 @@ pub(crate) struct Table<'s> {
 pub(crate) struct Row<'t> {
     table: &'t Table<'t>,
     cells: &'t StringRecord,
+    /// As it stands in the file.
+    record: &'t str,
     pub line: usize,
 }
 
@@ -109,7 +113,10 @@ impl<'s> Table<'s> {
             {
                 return Err(refuse(format!("{stray:?} stands in a column that has no header")));
             }
-            read(Row { table: self, cells: &cells, line }).map_err(refuse)?;
+            for (column, cell) in self.columns.iter().zip(&cells).filter(|it| it.0 != "notes") {
+                cells::check(cell).map_err(|cause| refuse(format!("{column}: {cause}")))?;
+            }
+            read(Row { table: self, cells: &cells, record, line }).map_err(refuse)?;
         }
         Ok(())
     }
@@ -145,10 +152,8 @@ impl<'s> Table<'s> {
     fn has_decimal_comma(&self) -> bool {
         let telling = |cell: &str| {
             let Some((whole, fraction)) = cell.trim().split_once(',') else { return false };
-            let digits =
-                |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-            digits(whole)
-                && digits(fraction)
+            is_digits(whole)
+                && is_digits(fraction)
                 && (fraction.len() != 3 || whole.len() > 3 || whole == "0")
         };
         let mut cells = self.text.split([char::from(self.delimiter), '\n']);
@@ -170,13 +175,49 @@ impl<'t> Row<'t> {
         (!cell.is_empty()).then_some(cell)
     }
 
-    /// The column after this one, if the row has more cells than the header and fills both. A
-    /// delimiter that was meant as part of the first cell has that effect.
-    pub fn spills_from(&self, column: &str) -> Option<&'t str> {
-        let columns = &self.table.columns;
-        let next = columns.get(self.table.position(column)? + 1)?;
+    /// Refuses the next cell if a delimiter that was meant as part of this one may have made it.
+    ///
+    /// Such a row is sound CSV. So `is_its_rest` judges by the next column's name and cell, and by whether
+    /// the row has more cells than the header.
+    pub fn check_end(
+        &self,
+        column: &str,
+        is_its_rest: impl FnOnce(&str, &str, bool) -> bool,
+    ) -> Result<(), String> {
+        let Table { columns, delimiter, .. } = self.table;
+        let next = self.table.position(column).and_then(|at| columns.get(at + 1));
+        let Some((own, next)) = self.get(column).zip(next) else { return Ok(()) };
+        let Some(rest) = self.get(next) else { return Ok(()) };
+        let is_quoted = |cell: &str| {
+            cell.contains([char::from(*delimiter), '"'])
+                || self.record.contains(&format!("\"{cell}\""))
+        };
         let is_long = self.cells.len() > columns.len();
-        (is_long && self.get(column).and(self.get(next)).is_some()).then_some(next)
+        if !is_its_rest(next, rest, is_long) || !is_long && (is_quoted(own) || is_quoted(rest)) {
+            return Ok(());
+        }
+        Err(format!(
+            "{column}: {own:?} may run on into the {rest:?} under {next:?}; put the whole cell in quotes, \
+             or {}",
+            if is_long { "remove the last delimiter" } else { "move a column between the two" }
+        ))
+    }
+
+    /// Refuses a number with a comma in it, as in `9,600` or `0,5`.
+    pub fn check_number_ends(&self, column: &str) -> Result<(), String> {
+        self.check_end(column, |next, rest, _| {
+            let digits = rest.split(|c: char| !c.is_ascii_digit()).next().unwrap_or_default();
+            let is_in_notes = next == "notes"
+                && is_digits(digits)
+                && (digits == rest || parse_rate(rest).is_ok());
+            let is_group = digits.len() == 3 && digits.starts_with('0');
+            self.table.delimiter == b','
+                && self.get(column).is_some_and(|own| {
+                    is_digits(own)
+                        && own.len() <= 3
+                        && (is_in_notes || is_group && !own.starts_with('0'))
+                })
+        })
     }
 
     pub fn text(&self, column: &str) -> Result<&'t str, String> {
@@ -185,6 +226,7 @@ impl<'t> Row<'t> {
 
     pub fn number(&self, column: &str) -> Result<f64, String> {
         let text = self.text(column)?;
+        self.check_number_ends(column)?;
         let read = match self.table.has_decimal_comma() {
             true if text.contains('.') => Err(format!(
                 "{text:?} has a point, in a file with decimal commas; write it with no grouping"

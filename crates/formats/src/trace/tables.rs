@@ -13,6 +13,7 @@ pub(super) fn read_native(table: &Table, links: &mut Links) -> Result<(), Error>
     table.expect(NATIVE, &["rate_back", "delay", "loss", "notes"])?;
     table.rows(|row| {
         let rate = |column| {
+            row.check_number_ends(column)?;
             let with_unit = parse_rate(row.text(column)?).map(|rate| rate as f64);
             with_unit.or_else(|_| row.number(column))
         };
