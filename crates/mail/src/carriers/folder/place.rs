@@ -1,6 +1,6 @@
 //! Telling a folder that has yet to be made from one whose disk is away.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
@@ -53,7 +53,16 @@ fn parent_inode(dir: &Path) -> Option<(u64, u64)> {
 }
 
 fn make(dir: &Path) -> io::Result<()> {
-    fs::create_dir(dir).or_else(|fault| if dir.is_dir() { Ok(()) } else { Err(fault) })
+    let made = fs::create_dir(dir).map(|()| open_to_all(dir, 0o755));
+    made.or_else(|fault| if dir.is_dir() { Ok(()) } else { Err(fault) })
+}
+
+/// Letters are sealed, and other users carry and read them, so the node's umask must not close them.
+pub(super) fn open_to_all(path: &Path, mode: u32) {
+    // FAT has no modes. A group's right to write stays.
+    if let Ok(found) = path.metadata() {
+        _ = fs::set_permissions(path, fs::Permissions::from_mode(found.mode() | mode));
+    }
 }
 
 /// Makes its parents too, each with a [`MARKER`], but nothing in what may be a bare mount point.
