@@ -87,6 +87,12 @@ impl Depot {
         Self(path::absolute(&folder).unwrap_or(folder))
     }
 
+    /// Makes its folders before an operator copies any, since the node could not write to root's.
+    pub(crate) fn prepare(&self) {
+        // A node that cannot write here can still run other kinds.
+        _ = fs::create_dir_all(self.0.join(PARTS));
+    }
+
     pub fn part(&self, hash: &str) -> PathBuf {
         self.0.join(PARTS).join(hash)
     }

@@ -48,6 +48,7 @@ pub use api::PlanPreview;
 pub use counters::{Counter, Counters};
 pub use error::Error;
 pub use handle::{Handle, StageError, Stopped};
+pub use mount::paths::real as real_path;
 pub use process::run;
 pub use putting::Put;
 pub use settings::Settings;

@@ -4,7 +4,7 @@
 //! on a *spare* store beside its keys. A store that a mount has covered all the same is moved there too.
 //! The next start on the data folder [takes in](crate::opening) whatever the spare one holds.
 
-mod paths;
+pub mod paths;
 
 use std::fs::{self, File};
 use std::io;

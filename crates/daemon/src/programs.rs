@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -77,7 +78,18 @@ pub fn identity(path: &Path) -> Option<Identity> {
     Some(Identity { inode: (file.dev(), file.ino()), size: file.len(), changed })
 }
 
-/// That of each file of a kind's program.
+/// That of a `readable` path, without its times. An empty folder is what a disk leaves that is not mounted.
+fn presence(path: &Path) -> Result<Identity, String> {
+    let flaw = match path.metadata() {
+        Ok(_) if path.read_dir().is_ok_and(|mut it| it.next().is_none()) => "is empty".into(),
+        Ok(it) => return Ok(Identity { inode: (it.dev(), it.ino()), size: 0, changed: (0, 0) }),
+        Err(error) if error.kind() == ErrorKind::NotFound => "is missing".into(),
+        Err(error) => format!("cannot be read: {error}"),
+    };
+    Err(format!("the `readable` path {} {flaw}", path.display()))
+}
+
+/// That of each file of a kind's program, and of each folder that it may read.
 pub type Identities = Vec<Option<Identity>>;
 
 /// A program as it was when a run began.
@@ -100,6 +112,8 @@ struct Verified {
 pub struct Guard {
     charter: Arc<Charter>,
     pub vouches: Vouches,
+    /// The node's own `readable` folders.
+    readable: Vec<PathBuf>,
     /// Why each kind that this start leaves to other nodes cannot run here.
     absences: Mutex<BTreeMap<String, String>>,
     verified: Mutex<BTreeMap<String, Verified>>,
@@ -115,10 +129,40 @@ pub struct Guard {
 }
 
 impl Guard {
-    pub fn new(charter: Arc<Charter>, vouches: Vouches) -> Self {
+    pub fn new(charter: Arc<Charter>, vouches: Vouches, readable: &[PathBuf]) -> Self {
         let (absences, verified, restless, spoilt, refused, lookout) = Default::default();
-        let renewing = Mutex::default();
-        Self { charter, vouches, absences, verified, renewing, restless, spoilt, refused, lookout }
+        let (renewing, readable) = (Mutex::default(), readable.to_vec());
+        Self {
+            charter,
+            vouches,
+            readable,
+            absences,
+            verified,
+            renewing,
+            restless,
+            spoilt,
+            refused,
+            lookout,
+        }
+    }
+
+    pub fn reach(&self, kind: &Kind) -> Reach {
+        kind.command.as_ref().map(|_| Reach::of(kind).with(&self.readable)).unwrap_or_default()
+    }
+
+    /// The `readable` paths that somebody must install. A program that lists a missing one would find nothing, and go on.
+    fn folders(&self, name: &str) -> impl Iterator<Item = &PathBuf> {
+        let kind = self.charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some());
+        let bundle = Signed::of(&self.charter, name).bundle;
+        let all = kind.into_iter().flat_map(|kind| kind.readable.iter().chain(&self.readable));
+        all.filter(move |it| Some(*it) != bundle.as_ref())
+    }
+
+    /// Whether one of those has gone. It is cheap enough for an idle node to ask.
+    pub fn lacks_folder(&self, name: &str) -> bool {
+        self.folders(name).next().is_some()
+            && self.reach(&self.charter.fleet.kinds[name]).check().is_ok()
+            && self.folders(name).any(|it| presence(it).is_err())
     }
 
     fn files(&self, name: &str) -> Vec<PathBuf> {
@@ -142,7 +186,8 @@ impl Guard {
 
     /// There are none while one of the kind's paths does not answer.
     pub fn identities(&self, name: &str) -> Identities {
-        if self.charter.fleet.kinds.get(name).is_some_and(|kind| !answers(kind)) {
+        if self.charter.fleet.kinds.get(name).is_some_and(|kind| self.reach(kind).check().is_err())
+        {
             return Vec::new();
         }
         self.identities_by(name, digest_of_all)
@@ -155,7 +200,8 @@ impl Guard {
             let own = identity(&mark)?;
             Some(Identity { size: digest(mark.parent()?)?, ..own })
         });
-        self.files(name).iter().map(|path| identity(path)).chain(bundle).collect()
+        let folders = self.folders(name).map(|it| presence(it).ok());
+        self.files(name).iter().map(|path| identity(path)).chain(bundle).chain(folders).collect()
     }
 
     /// Why this node cannot run the kind while its files have these identities, if it cannot.
@@ -171,7 +217,7 @@ impl Guard {
                 "{word} is not filled in within `environment`; move it to `command`, and run `corvid init`"
             ));
         }
-        if let Err(cause) = Reach::of(kind).recall() {
+        if let Err(cause) = self.reach(kind).recall() {
             return Some(cause.to_string());
         }
         if self.verified.lock().get(name).is_some_and(|it| it.identities == *identities) {
@@ -221,6 +267,8 @@ impl Guard {
             .any(|it| it.contains(BUNDLE))
         {
             return Some("its bundle is not signed; run `corvid init`".into());
+        } else if let Some(cause) = self.folders(name).find_map(|it| presence(it).err()) {
+            return Some(cause);
         } else if !path(kind).is_some_and(|path| path.is_file()) {
             return Some("its program is not installed".into());
         }
@@ -359,7 +407,7 @@ mod tests {
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
         charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
-        let guard = Guard::new(Arc::new(charter), Vouches::default());
+        let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
         fs::write(dir.path().join("p"), "one").unwrap();
         assert!(!guard.has_rotted("k"));
 
@@ -385,7 +433,7 @@ mod tests {
             let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], &kind));
             let mut charter = Charter::parse(&source).unwrap();
             charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
-            let guard = Guard::new(Arc::new(charter), Vouches::default());
+            let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
             assert_eq!(guard.allows("k", &guard.identities("k")), runs, "{value}");
         }
     }
@@ -398,7 +446,7 @@ mod tests {
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
         charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
-        let guard = Guard::new(Arc::new(charter), Vouches::default());
+        let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
         assert!(!guard.allows("k", &guard.identities("k")));
         for (seconds, text) in [(1, "two"), (2, "one")] {
             fs::write(&program, text).unwrap();

@@ -138,7 +138,7 @@ impl Setup {
             .inspect_err(warn)
             .unwrap_or_else(|_| Vouches::unaffected_by(&settings, &charter));
         let charter = Arc::new(charter);
-        let programs = Guard::new(charter.clone(), vouches);
+        let programs = Guard::new(charter.clone(), vouches, &settings.readable);
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
             if let Some(cause) = programs.lack(name, &programs.identities(name)) {
@@ -166,6 +166,7 @@ impl Setup {
         roster.revoked.extend(charter.clauses.revoked.iter().cloned());
         roster.revoked.extend(revocations::gather(&settings, &credentials, [&*charter]));
         if is_signed {
+            charter.depot.prepare();
             roster.charter = packed::pack(&charter.text());
         } else if charter.clauses.at.is_some() {
             tracing::warn!(

@@ -283,7 +283,7 @@ impl Succession {
         // It was logged at the start, and may pass.
         let Ok(vouches) = Vouches::renew(settings, charter) else { return false };
         *judged = look;
-        let fresh = Guard::new(charter.clone(), vouches);
+        let fresh = Guard::new(charter.clone(), vouches, &settings.readable);
         let can_run = |name: &String| {
             let cause = fresh.lack(name, &fresh.identities(name));
             cause.inspect(|cause| guard.note_absence(name, cause)).is_none()
@@ -295,8 +295,11 @@ impl Succession {
     fn was_program_lost(&self) -> bool {
         let mut present = self.setup.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
         let guard = &self.setup.programs;
-        guard.take_refusal()
-            && present.any(|(name, _)| guard.lack(name, &guard.identities(name)).is_some())
+        let was_refused = guard.take_refusal();
+        present.any(|(name, _)| {
+            was_refused && guard.lack(name, &guard.identities(name)).is_some()
+                || guard.lacks_folder(name)
+        })
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use corvid_core::fleet::Kind;
@@ -17,6 +17,9 @@ use crate::charter::Charter;
 use crate::fleet_file::{held_path, issued_path, read_latest};
 use crate::programs::{self, hash};
 use crate::settings::{Settings, SettingsError, Timestamp};
+
+/// Stands for the version of a vouch whose successor could not be stored. No kind has it.
+const ENDED: &str = "\n";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -127,6 +130,11 @@ impl Vouch {
         Self { version: Some(version.to_owned()), ..Self::default() }
     }
 
+    /// Tells it from any that was given before or after.
+    fn word(&self) -> (Option<&String>, Option<u64>) {
+        (self.version.as_ref(), self.serial)
+    }
+
     /// Forgets the files, and keeps what it knows of the charter.
     fn give_anew(&mut self, version: &str) {
         let Self { serial, heard, signed, displaced, .. } = std::mem::take(self);
@@ -162,8 +170,7 @@ impl Vouches {
     /// Whether the kind's vouch is still the one that is stored.
     pub(crate) fn stands(&self, kind: &str) -> bool {
         let stored = Self::stored_in(&self.file);
-        let word = |vouches: &Self| vouches.of(kind).map(|it| (it.version.clone(), it.serial));
-        stored.is_some_and(|stored| word(&stored) == word(self))
+        stored.is_some_and(|it| it.of(kind).map(Vouch::word) == self.of(kind).map(Vouch::word))
     }
 
     /// Brings the node's vouches up to date for a start on this charter.
@@ -272,11 +279,13 @@ impl Vouches {
             }
             (vouches.home, vouches.file) = (Home::of(settings), path.clone());
             change(&mut vouches);
-            if stored
-                .is_none_or(|it| Self { home: vouches.home, file: path.clone(), ..it } != vouches)
-            {
+            let stored = stored.map(|it| Self { home: vouches.home, file: path.clone(), ..it });
+            if stored.as_ref() != Some(&vouches) {
                 let text = toml::to_string(&vouches).map_err(io::Error::other)?;
-                write_private(&path, &text).map_err(io::Error::other)?;
+                if let Err(error) = write_private(&path, &text) {
+                    stored.map_or(Ok(()), |it| it.end_outdated(&vouches))?;
+                    return Err(io::Error::other(error));
+                }
                 // The operator may be root, and the node not.
                 let owner = folder.metadata()?.uid();
                 if path.metadata()?.uid() != owner && rustix::process::geteuid().is_root() {
@@ -286,6 +295,29 @@ impl Vouches {
             io::Result::Ok(vouches)
         };
         attempt().map_err(|cause| SettingsError::new(&path, cause))
+    }
+
+    /// Ends the stored vouches that the `next` replace, for when those cannot be stored. Or else the
+    /// new program would pass for the old one, if the fleet file went back.
+    ///
+    /// It writes in place, which takes no room. A file that this spoils vouches for nothing.
+    fn end_outdated(mut self, next: &Self) -> io::Result<()> {
+        let mut has_changed = false;
+        for (name, vouch) in &mut self.kinds {
+            if vouch.version.as_ref().is_some_and(|it| it != ENDED)
+                && next.of(name).map(Vouch::word) != Some(vouch.word())
+            {
+                (vouch.version, has_changed) = (Some(ENDED.into()), true);
+            }
+        }
+        if !has_changed {
+            return Ok(());
+        }
+        let text = toml::to_string(&self).map_err(io::Error::other)?;
+        let file = File::options().write(true).open(&self.file)?;
+        let length = file.write_all_at(text.as_bytes(), 0).map_or(0, |()| text.len());
+        file.set_len(length as u64)?;
+        file.sync_all()
     }
 
     /// For a node that has none: a new one, one that has lost them, or one of an earlier release.

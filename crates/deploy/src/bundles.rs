@@ -6,9 +6,10 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_daemon::bundles::{Cut, Depot};
 use corvid_daemon::charter::{Charter, Clauses, Earlier};
+use corvid_daemon::real_path;
 use corvid_formats::{Source, bundled_folders};
 
-use crate::{Error, FLEET, link_or_copy, refusal};
+use crate::{AUTHORITY, Error, FLEET, link_or_copy, refusal};
 
 /// The authority cannot tell which versions open tasks name, so it signs this many of each kind.
 const EARLIER_VERSIONS: usize = 8;
@@ -25,6 +26,14 @@ impl Bundles {
     pub fn cut(source: &Source, dir: &Path, old: Option<&Charter>) -> Result<Self, Error> {
         let mut cuts = BTreeMap::new();
         for (kind, folders) in bundled_folders(source)? {
+            let mut sources = folders.iter().map(|it| source.path().with_file_name(it));
+            if let Some(folder) = sources.find(|it| would_hold_keys(it, dir)) {
+                let (folder, dir) = (folder.display(), dir.display());
+                let cause = format!(
+                    "the bundle of kind {kind} would send the keys in {dir} to every node; keep that apart from {folder}"
+                );
+                return Err(refusal(source.path(), cause));
+            }
             let last = old.and_then(|old| old.clauses.bundles.get(&kind)).map(String::as_str);
             let cut = Depot::beside(&dir.join(FLEET)).cut(source.path(), &folders, last);
             let flaw =
@@ -69,6 +78,14 @@ impl Bundles {
         }
         Ok(())
     }
+}
+
+/// The fleet's `dir` need not exist yet.
+fn would_hold_keys(folder: &Path, dir: &Path) -> bool {
+    let [folder, dir] =
+        [folder, dir].map(|it| real_path(&std::path::absolute(it).unwrap_or_default()));
+    dir.starts_with(&folder)
+        || [AUTHORITY, "nodes"].iter().any(|it| folder.starts_with(dir.join(it)))
 }
 
 /// Every version that it has a bundle for and that nodes would run, the latest first.

@@ -456,7 +456,6 @@ fn vouches_that_cannot_be_stored_hold_back_only_the_kinds_that_changed() {
 }
 
 #[test]
-#[should_panic(expected = "version 2 runs as version 1")]
 fn a_vouch_that_could_not_be_stored_still_ends_the_one_before() {
     let node = Node::at_version_1();
     let sign = |version, installed: &[&str]| {
@@ -469,4 +468,25 @@ fn a_vouch_that_could_not_be_stored_still_ends_the_one_before() {
     assert!(!sign(2, &["k"]));
     fs::remove_dir(&obstacle).unwrap();
     assert!(!sign(1, &[]), "version 2 runs as version 1");
+    assert!(sign(2, &["k"]));
+}
+
+#[test]
+fn no_bundle_gets_the_fleets_keys() {
+    let node = Node::at_version_1();
+    fs::create_dir(node.path("app")).unwrap();
+    symlink("app", node.path("link")).unwrap();
+    let signed = fs::read_to_string(node.path("fleet.toml")).unwrap();
+    for (bundle, dir) in [("app", "app/basin"), ("app", "link/a/basin"), ("out/nodes/a", "out")] {
+        let kind = format!("kind.b={{bundle=['./{bundle}'],command=['sh','{{bundle}}']}}");
+        node.write("fleet.toml", &format!("{signed}\n{kind}"));
+        let made = init(&node.path("fleet.toml"), &node.path(dir), &Request::default());
+        assert!(made.is_err_and(|it| it.to_string().contains("would send the keys")), "{dir}");
+    }
+}
+
+#[test]
+fn a_node_makes_the_folders_that_its_first_bundle_is_copied_to() {
+    // Or else they would belong to whoever copies it, who may be root.
+    assert!(Node::at_version_1().settings().fleet.with_file_name("bundles/parts").is_dir());
 }

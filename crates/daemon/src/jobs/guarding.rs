@@ -17,7 +17,7 @@ pub struct Guarded<'a> {
 
 impl<'a> Guarded<'a> {
     pub fn new(guard: &'a Arc<Guard>, name: &'a str, kind: &Kind) -> Self {
-        Self { guard, name, reach: Reach::of(kind) }
+        Self { guard, name, reach: guard.reach(kind) }
     }
 
     pub async fn ask<T: Send + 'static>(

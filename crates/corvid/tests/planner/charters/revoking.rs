@@ -37,6 +37,7 @@ fn a_revocation_outlasts_a_later_file_and_a_wiped_store() {
 fn a_revocation_that_only_the_store_has_holds_from_the_first_moment_of_a_start() {
     let fleet = Deployed::of(3, 3);
     // As on a full disk, neither the revoking file can be kept nor a bundle taken up.
+    fs::remove_dir_all(fleet.0.fleet.node("r1").dir().join("bundles")).unwrap();
     for obstacle in ["fleet.toml.revoking", "bundles"] {
         fs::write(fleet.0.fleet.node("r1").dir().join(obstacle), "").unwrap();
     }

@@ -1,6 +1,9 @@
 //! A kind with any file that the authority has not signed runs only as the version that was vouched for.
 
+use std::fs;
+
 use super::Deployed;
+use crate::support::Basin;
 
 /// A fleet, and the keys of its kind `tell`, which prints an installed table.
 struct Mixed(Deployed, &'static str);
@@ -75,4 +78,38 @@ fn a_run_gives_no_result_if_another_version_was_vouched_for_meanwhile() {
         fleet.0.write(&format!("lib/{step}"), "");
     }
     assert_eq!(fleet.until("r1", "get out", |_| true).out, "one");
+}
+
+/// Starts a task that prints the files in `calibration`, and requires that it waits for them.
+fn waits_for_its_folder(basin: &Basin, task: &str, flaw: &str) {
+    let folder = basin.path("calibration").display().to_string();
+    basin.until("r1", "kinds --json --stale", |ran| {
+        let all = ran.json()["answer"].as_array().cloned().unwrap_or_default();
+        all.iter().any(|it| it["kind"] == "tell" && it["lacking"][0] == "r1")
+    });
+    basin.submit("r1", task, &[(task, "tell", "")]).exits(0);
+    basin.until("r1", &format!("why {task}"), |ran| ran.mentions(&format!("{folder} {flaw}")));
+    basin.write("calibration/offset", "7");
+    assert_eq!(basin.until("r1", &format!("get {task}"), |ran| ran.code == 0).out, "7");
+}
+
+#[test]
+fn a_kind_does_not_run_without_its_readable_folders_or_the_nodes() {
+    for is_the_nodes in [false, true] {
+        let basin = Basin::of(2);
+        let folder = basin.path("calibration");
+        let readable = format!("readable = [{folder:?}]\n");
+        let [own, kinds] = if is_the_nodes { [&*readable, ""] } else { ["", &*readable] };
+        let command = format!("['sh', '-c', 'cat {}/*; true']", folder.display());
+        let kind = format!("[kind.tell]\nnodes = ['r1']\ncommand = {command}\n{kinds}");
+        for node in ["r1", "r2"] {
+            basin.edit_fleet(node, |fleet| format!("{fleet}\n{kind}"));
+            let file = basin.fleet.node(node).dir().join("node.toml");
+            fs::write(&file, own.to_owned() + &fs::read_to_string(&file).unwrap()).unwrap();
+            basin.restart(node);
+        }
+        waits_for_its_folder(&basin, "never-there", "is missing");
+        fs::remove_file(folder.join("offset")).unwrap();
+        waits_for_its_folder(&basin, "unmounted", "is empty");
+    }
 }
