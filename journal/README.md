@@ -99,6 +99,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Scheduling by prices](decisions/prices.md)
 - [Several outputs: each is an ordinary task](decisions/several-outputs.md)
 - [Sleep and energy](decisions/sleep-and-energy.md)
+- [Slips that leave a plan valid](decisions/slips-in-plans.md)
 - [Split votes on two plans of one file wait for the witnesses](decisions/rivals-wait-for-witnesses.md)
 - [Splitting the node](decisions/splitting-the-node.md)
 - [Standing plans](decisions/standing-plans.md)
