@@ -22,8 +22,6 @@ const SMALL_PLAN_BYTES: usize = 16 << 10;
 /// Preparing a task takes about as long as writing this much.
 const BYTES_A_TASK: u64 = 1 << 10;
 const NODES_NAMED: usize = 3;
-const HOW_TO_BE_SURE: &str =
-    "run such nodes as root or with CAP_BPF and CAP_PERFMON, as the shipped unit does";
 
 /// Submit a plan
 ///
@@ -206,8 +204,9 @@ fn cost_of_second_runs(node: &Inspector, plan: &Plan) -> Option<String> {
     let nodes = named.iter().map(|&id| node.fleet().node(id).name.clone()).chain(others);
     Some(format!(
         "{} cannot make sure runs, so second runs add about {} of slot time to this plan; \
-         to end that, {HOW_TO_BE_SURE}",
+         to end that, run such nodes {}",
         words::list(nodes),
-        words::span(added as f64 / SECOND as f64)
+        words::span(added as f64 / SECOND as f64),
+        words::HOW_TO_BE_SURE
     ))
 }

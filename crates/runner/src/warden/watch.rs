@@ -295,7 +295,12 @@ impl Watch<'_, '_> {
     }
 
     fn check_outsiders(&mut self, family: &[family::Process]) -> Result<(), Fault> {
-        self.outsiders.as_mut().map_or(Ok(()), |it| it.check(family, self.leader))
+        let Some(outsiders) = &mut self.outsiders else { return Ok(()) };
+        // Such a refusal takes no process id, so it can be that of a task that seems to have been alone.
+        if machine::is_near(self.most_threads, self.machine) {
+            self.doubt = Some(Doubt::FewProcesses);
+        }
+        outsiders.check(family, self.leader)
     }
 
     /// A pause cuts blocked writes short and lets timers run out. It would do so alike in a second run.
@@ -426,9 +431,6 @@ impl Watch<'_, '_> {
         }
         if self.forks.is_some_and(|(forks, before)| forks.count() > before) {
             return Err(io::Error::other(OUT_OF_PROCESSES).into());
-        }
-        if machine::is_near(self.most_threads, self.machine) {
-            self.doubt = Some(Doubt::FewProcesses);
         }
         Ok(self.places.check(family)?)
     }
