@@ -18,3 +18,7 @@ An earlier fix stays, for fleets in which both are accepted already: the plan wi
 
 **What it leaves.** Argued, and not run: the only node that knows of an acceptance may lose its disk, or be retired, before the sweeps. The other plan can then win, if it has the greater id.
 The nodes that remain cannot tell this from a history in which neither was accepted, as in [K9](k9-split-votes.md), so the only other choice is to accept neither for good.
+
+**A later hole.** A witness that heard of both plans in one contact took up one before the other, and in that moment voted for it as if it had no rival. Read: it could have counted votes too.
+It now backs no plan while the base has votes for another of the same name that it has yet to take up.
+A trace of `a_witness_that_returns_with_an_old_disk_does_not_free_the_others` showed the vote, and that test now forbids it.

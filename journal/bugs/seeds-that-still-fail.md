@@ -115,7 +115,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | 2300750175 | A wrong result that no fault explains | The audit | Fixed |
 | 1000750159 | A default panel never gets a term | The product | Fixed |
 | 2301980049 | A task stays `failing` | The product | Fixed |
-| 2301980115 | An input waits for a link that has ended | The product | Fixed |
+| 2301980115 | An input waits for a link that has ended | The product | Open |
 | 3002750095 | Released data stays on rovers | The check | Replaced, as for 3002900103 |
 | 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | Open |
 | 3002751057 | No term opens in a calm of 12 hours | The product | [Open](dead-writer-delays-a-term.md#open-a-wrong-clock-has-the-same-effect) |
@@ -132,7 +132,9 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 - **2301980049.** Seen: the node that submitted a plan and was its home is destroyed 23 days later, and a task is left `failing` without one vote. Read: witnesses take a task for stranded only on the word of its submitter or a home, and nobody takes over so old a plan.
   They now judge alone once all of those are gone. `the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone` failed before. At 0f3dc7a0 this seed was reported for a task without a result.
 - **2301980115.** Seen: two links have been up for four days, and their nodes still publish mean waits of 63 and 41 hours, for gaps of many days before. So a link that ended four days ago counts as the shorter way.
-  A gap now counts for at most 48 hours once its link is back. `a_fetch_takes_links_that_were_gone_for_days_and_are_back` failed before. Links with shorter gaps are judged as they were.
+  The wait ends once that link has been gone for longer than those add up to. `known_issue_a_fetch_takes_links_that_were_gone_for_days_and_are_back` is expected to fail.
+  One attempt counted a gap for at most 48 hours once its link was back. That test and the seed then passed. But `saved_data_ends_on_two_disks_though_the_last_lander_is_retired`, whose links change every 60 hours,
+  left a dataset on one disk in its seed 29. Why was not traced, so the change was undone: a repair matters more than a wait.
 - **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left.
 - **1000750102.** Seen: rover-5's only neighbour has 28 MB beyond its reserve, and a frame has 40. The rover behind that has 929 MB. Read: the middle one can delete its own data only once two others have it, and takes no unsaved pack into its reserve, even to pass it on.
   In 3002740249 the middle rover answers `NoRoom` too, with an archive behind it; at 0f3dc7a0 that seed was reported for released data. No fix was built. Lending the reserve risks refusing the instrument's data if the link onward then ends,

@@ -40,7 +40,9 @@ pub(super) struct Contests {
 
 impl AcceptanceMut<'_> {
     pub(super) fn backing(&self, plan: PlanId, term: Option<&Term>) -> Backing {
-        if self.plans.rivals(plan).next().is_none() || self.plans.is_carried(plan) {
+        if self.may_have_unread_rival(plan) {
+            return Backing::Nothing;
+        } else if self.plans.rivals(plan).next().is_none() || self.plans.is_carried(plan) {
             return Backing::Vote;
         }
         let Some(term) = term.filter(|_| !self.plans.is_outvoted(plan)) else {
@@ -69,6 +71,17 @@ impl AcceptanceMut<'_> {
             Some(sides(Some(term.id))).filter(|all| all.iter().any(|it| !it.1.is_empty()));
         let sides = current.unwrap_or_else(|| sides(None));
         if may_back(self.cx.me, plan, &sides, term) { Backing::Vote } else { Backing::Count }
+    }
+
+    /// Whether an earlier term had votes for a plan of the same name, which this node has yet to take up.
+    fn may_have_unread_rival(&self, plan: PlanId) -> bool {
+        let ledger = &self.cx.ledger;
+        let Some(base) = ledger.terms_of(plan).and_then(|terms| terms.base.as_ref()) else {
+            return false;
+        };
+        let (found, name) = (&base.findings.0, |id| ledger.header(id).map(|it| &it.name));
+        !found.get(&plan).is_some_and(|own| own.iter().any(|(_, finding)| finding.closed))
+            && found.keys().any(|&it| !self.plans.contains_key(&it) && name(it) == name(plan))
     }
 
     fn side(&self, plan: PlanId, counts: impl Fn(&TaskCell, &Vote) -> bool) -> Side {

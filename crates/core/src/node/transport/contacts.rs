@@ -81,8 +81,7 @@ impl Contacts {
         let meetings = self.meetings.entry(peer).or_insert(first);
         let gap = meetings.gap_from.take().map_or(0, |from| (now - from) / SECOND);
         meetings.parted = None;
-        // One gap of weeks would otherwise count against a link for weeks after it is back.
-        meetings.gaps_squared += gap.min(SURELY_GONE / SECOND).pow(2);
+        meetings.gaps_squared += gap * gap;
         meetings.longest_gap = longest.max(open);
         meetings.count += 1;
     }
@@ -139,12 +138,10 @@ impl Contacts {
             let earlier =
                 self.earlier.as_ref().and_then(|it| Some((*it.waits.get(&node)?, it.weight)));
             let (wait, weight) = earlier.unwrap_or_default();
-            let is_back = self.meetings.contains_key(&node);
-            let wait = if is_back { wait.min(SURELY_GONE / 2) } else { wait };
             let watched = (now + weight).max(HOUR) / SECOND;
             let mean = (self.waited(node, now) + wait * (weight / SECOND)) / watched;
             // A gap that spans many short starts adds next to nothing to the mean in any of them.
-            let mean = if is_back { mean } else { mean.max(now / 2) };
+            let mean = if self.meetings.contains_key(&node) { mean } else { mean.max(now / 2) };
             // A link that is gone is slow to move the mean, so such a gap is taken to last as long again.
             let Gaps { open, longest } = self.gaps(node, now);
             (

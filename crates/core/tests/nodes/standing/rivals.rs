@@ -340,6 +340,11 @@ fn a_witness_that_returns_with_an_old_disk_does_not_free_the_others() {
     bench.restart(4, backup);
     (0..32).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
     assert_eq!(accepted(&bench), [plans[lesser]]);
+    // It hears of both plans at once, and takes up one before the other.
+    for plan in plans {
+        let cell = bench.hosts[4].node.ledger().task(TaskId { plan, index: 0 }).unwrap();
+        assert!(cell.votes.iter().all(|vote| vote.voter != NodeId(4)), "it backs a contender");
+    }
 }
 
 #[test]
