@@ -78,6 +78,17 @@ class ClientTest(unittest.TestCase):
         self.node.retry("late")
         self.assertEqual(self.node.status("late")["answer"]["counts"]["waiting"], 3)
 
+    def test_a_wait_raises_for_sealed_data_past_a_range(self):
+        for stop in range(3):
+            self.node.put(f"stops/{stop}", b"1\n")
+        self.node.seal("stops/")
+        task = {"name": "stopped/{i}", "each": {"i": "0..1"}, "kind": "sort"}
+        task |= {"runtime": "1s", "output_size": "1 kB", "deadline": "1h"}
+        self.node.submit({"name": "stops", "tasks": [task | {"inputs": ["stops/{i}"]}]})
+        with self.assertRaisesRegex(RuntimeError, "such as stops/2"):
+            self.node.wait("stops", timeout=60)
+        self.node.wait("stops", timeout=60, allow_unread=True)
+
     def test_a_seal_ends_the_wait_and_a_redo_is_a_new_plan(self):
         self.node.put("dig/ridge", b"2\n1\n")
         task = {**example.PLAN["tasks"][0], "name": "dug/{site}"}

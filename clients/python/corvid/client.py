@@ -313,13 +313,15 @@ class Client:
         until: Literal["saved", "accepted"] = "accepted",
         timeout: float | None = None,
         latest: bool = False,
+        allow_unread: bool = False,
     ) -> PlanStatus:
         """Returns once every task is that far, or is skipped.
 
         With `latest`, the tasks and their counts are those that revisions have left.
 
         Raises `TimeoutError`, or `RuntimeError` when the only tasks left are failed,
-        disputed or cancelled, or depend on one that is.
+        disputed or cancelled, or depend on one that is. Unless you `allow_unread`, it also
+        does if sealed names or the files of a folder lie outside the plan's ranges.
         """
         node = self._within(timeout)
         before = None
@@ -342,7 +344,9 @@ class Client:
                 saved = counts["saved"] if until == "saved" else 0
                 left = status["tasks"] - counts["accepted"] - counts["skipped"] - saved
                 if left == 0:
-                    break
+                    if allow_unread or node._has_read_all(plan, latest):
+                        break
+                    continue
                 stopped = counts["failed"] + counts["disputed"] + counts["cancelled"]
                 # The failure of another plan's task changes no count of this one.
                 is_still, before = counts == before and not counts["unknown"], counts
@@ -353,6 +357,19 @@ class Client:
                     if stuck["counts"] == counts and barred == left:
                         raise RuntimeError(f"plan {plan} cannot finish: {counts}")
         return status
+
+    def _has_read_all(self, plan: str, latest: bool) -> bool:
+        """False if the node cannot tell yet. Raises if the plan's ranges leave data out."""
+        query = {"plan": plan, "latest": latest}
+        if not (view := self._unless_early("GET", "unread", query)):
+            return False
+        unread = view["answer"]
+        if count := unread["sealed"] + unread["files"]:
+            raise RuntimeError(
+                f"plan {plan} is finished, but no task reads {count} of the names"
+                f" outside its ranges, such as {unread['examples'][0]}"
+            )
+        return True
 
     def tasks(
         self,

@@ -192,11 +192,11 @@ pub fn has(archive: impl Read, name: &Path) -> Result<bool, Error> {
     Ok(false)
 }
 
-/// The path of each file and folder in the archive.
-pub fn paths(archive: impl Read) -> Result<Vec<String>, Error> {
+/// The path of each file and folder in the archive. It skips their bytes.
+pub fn paths(archive: impl Read + Seek) -> Result<Vec<String>, Error> {
     let mut archive = Archive::new(archive);
     let path = |entry: io::Result<tar::Entry<_>>| Ok(plain(&entry?.path()?).display().to_string());
-    archive.entries().and_then(|all| all.map(path).collect()).map_err(Error::Damaged)
+    archive.entries_with_seek().and_then(|all| all.map(path).collect()).map_err(Error::Damaged)
 }
 
 /// The size of each file and folder in the archive.

@@ -111,7 +111,7 @@ impl Search {
         for (folder, (name, ranges)) in folders {
             let listed = match folder {
                 Folder::None => continue,
-                Folder::Here(it) => store.read(it).ok().map(corvid_tree::paths),
+                Folder::Here(it) => store.read(it).ok().map(|it| corvid_tree::paths(it.skim())),
                 Folder::Coming | Folder::Elsewhere => None,
             };
             let Some(Ok(mut paths)) = listed else {
