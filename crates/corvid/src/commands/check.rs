@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use corvid_api::{Checked, OtherPlan};
+use corvid_api::{Checked, NodeStatus, OtherPlan, ViewQuery};
 use corvid_audit::ceiling::{Doomed, Obstacle, Outlook};
 use corvid_core::fleet::{Fleet, Forecast};
 use corvid_core::ids::{NodeId, StartId};
 use corvid_core::io::Boot;
+use corvid_core::needs::UnsureNodes;
 use corvid_core::node::Node;
 use corvid_core::plan::Plan;
 use corvid_core::time::{Millis, SECOND};
@@ -71,6 +72,8 @@ struct Verdict {
     content_hash: String,
     tasks: u32,
     runtime_s: u64,
+    /// What second runs are expected to add, for `verify` and on nodes that are known to be unsure.
+    second_runs_s: u64,
     output_bytes: u64,
     forecast_used: bool,
     late_tasks: u32,
@@ -155,8 +158,11 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         format!("the work due within {deadline} is {:.2} times what all slots can do", due.load)
     }));
     let forecast_used = route.is_some();
-    let (expected, asked, others) = match ask_node(args)? {
-        Some((node, checked)) => {
+    let answer = ask_node(args)?;
+    let nodes = answer.as_ref().map_or(&[][..], |(_, _, nodes)| nodes);
+    let second_runs_s = second_runs(&plan, &fleet, nodes) / SECOND;
+    let (expected, asked, others) = match answer {
+        Some((node, checked, _)) => {
             let known = "the node has this plan already, so submitting it would change nothing";
             let its =
                 checked.warnings.into_iter().chain(checked.known_before.then(|| known.into()));
@@ -185,6 +191,7 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         tasks: plan.task_count(),
         runtime_s: (total(|block| if block.rides() { 0 } else { block.runtime })
             / u128::from(SECOND)) as u64,
+        second_runs_s,
         output_bytes: total(|block| block.output_bytes) as u64,
         forecast_used,
         late_tasks: outlook.doomed.iter().map(|doomed| doomed.count).sum(),
@@ -196,8 +203,18 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
     })
 }
 
-/// The name and the answer of the node, if one is to be asked and is running.
-fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked)>> {
+fn second_runs(plan: &Plan, fleet: &Fleet, nodes: &[NodeStatus]) -> Millis {
+    let named = nodes.iter().filter(|it| it.unsure && !it.retired);
+    let ids = Vec::from_iter(named.filter_map(|it| fleet.find(&it.node)));
+    let unsure = UnsureNodes::of(fleet, |node| ids.contains(&node));
+    let added = plan.blocks().iter().filter(|block| !block.rides()).map(|block| {
+        block.runtime as f64 * block.tasks.len() as f64 * (unsure.runs(block, fleet) - 1.0)
+    });
+    added.sum::<f64>().round() as Millis
+}
+
+/// The name of the node, its answer and what it knows of the others, if one is to be asked and is running.
+fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked, Vec<NodeStatus>)>> {
     let is_named = args.connection.node.is_some() || args.connection.api.is_some();
     let is_wanted = args.forecast.is_none() && (args.fleet.is_none() || is_named);
     let Some(client) = is_wanted.then(|| args.connection.client().ok()).flatten() else {
@@ -206,7 +223,11 @@ fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked)>> {
     let (file, text) = (args.plan.to_string_lossy(), planner::read_text(&args.plan)?);
     let ask = async {
         let node = tokio::time::timeout(PATIENCE, client.health()).await.ok()?.ok()?.node;
-        Some(client.check(&file, text).await.map(|checked| (node, checked)))
+        let answers = async {
+            let checked = client.check(&file, text).await?;
+            Ok((node, checked, client.nodes(&ViewQuery { stale: true }).await?.answer))
+        };
+        Some::<Result<_, corvid_api::Error>>(answers.await)
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(args.connection.attend(async { Ok(ask.await.transpose()?) }))
@@ -253,7 +274,8 @@ impl Late {
 impl Verdict {
     fn print(&self, out: &mut impl Write) -> io::Result<()> {
         let Self { plan, tasks, late_tasks, .. } = self;
-        let (hours, size) = (self.runtime_s as f64 / 3_600.0, show_size(self.output_bytes));
+        let hours = (self.runtime_s as f64 + self.second_runs_s as f64) / 3_600.0;
+        let size = show_size(self.output_bytes);
         writeln!(out, "{plan} is valid: {tasks} tasks, {hours:.1} slot-hours, {size} of output")?;
         self.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
         if let Some(outlook) = &self.outlook {

@@ -143,4 +143,8 @@ fn a_node_says_whether_its_scripts_run_twice_and_one_whose_bytes_vary_finishes_i
         basin.restart("r1");
     }
     basin.until("r2", "nodes", |ran| ran.mentions("scripts run twice on r1")).says("CAP_BPF");
+    let many = "each = { i = '1..1800' }\nnodes = ['r1']";
+    let cost = "second runs add about 30m of slot time";
+    basin.submit("r2", "many", &[("t/{i}", "clock", many)]).exits(0).says(cost).says("CAP_BPF");
+    basin.run("r2", "check plan.toml").exits(0).says(cost).says("1.0 slot-hours");
 }
