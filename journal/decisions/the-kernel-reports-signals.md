@@ -64,4 +64,4 @@ So the first such try of a program on a warden starts again. A program that sets
   So does a lowered limit in a checkpoint, if the node goes down before that process ends.
 - Without a sentry nothing sees a step's short pause, which the tracer often did. So there a kind with `checks_writes` is sure only if it is one process or `suspendable`,
   and a task's own `SIGSTOP` passes for a pause.
-- The sentry is about 600 lines, where the tracer was about 550.
+- The runner did not shrink. The sentry is 545 lines where the tracer was about 510, and the count of held calls and the rule for `/tmp` add more than they replace.
