@@ -10,8 +10,8 @@ A tester that is a model saw no edition come, though the home had three of four 
 
 **Cost.** All of a revision's results travel to each of those homes, and each makes its own edition.
 
-**A second cause.** A home made no edition if another had just made one, however short. Within ten seconds of the time it now makes its own, unless
+**A second cause.** A home made no edition if another had made one, however short. It now makes its own the first time that a start looks at that time, unless
 the other has as much. `a_short_edition_of_the_revising_node_does_not_keep_the_home_from_making_its_own` failed without that.
 
-**Still open.** A home that was off at the time cannot tell whose the edition is, and makes none. Run `corvid edition` on it.
-`a_home_that_is_late_for_an_edition_makes_its_own_too` is expected to fail.
+**Wrong guess.** The first rule held only within ten seconds of the time, so a home that was off made none: `a_home_that_is_late_for_an_edition_makes_its_own_too`.
+Now a home that restarts within a sol of the time makes one more edition if more inputs have come.

@@ -94,3 +94,17 @@ browserTest("a plan's record has its revisions, and the orders on their tasks", 
   await sees(page, "revised as p@r2 by cy");
   assert.equal(await page.getByText("cancelled by di").count(), 0);
 });
+
+browserTest("a plan's page names the sealed data that lies past its range", async (rig) => {
+  const { corvid, submit, address } = await planner(rig);
+  for (const frame of [1, 2, 3]) corvid("put", `raw/${frame}`, rig.file("frame", `${frame}`));
+  corvid("seal", "raw/");
+  submit("p", [{ name: "map", inputs: ["raw/{1..2}"] }]);
+  const page = await rig.open(address);
+  await follow(page, "p");
+  await sees(
+    page,
+    "No task reads 1 sealed name outside the plan's ranges, such as raw/3",
+    "unread",
+  );
+});

@@ -39,6 +39,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
   const stuck = source.live && tasks ? await findStuck(source, plan, filter, after) : NONE_STUCK;
   const measured = await fetchMeasured(source, plan);
   const revisions = source.live && (await revisionsCard(source, plan.plan));
+  const unread = source.live && tasks && (await source.view("unread", { plan: id, latest: true }));
   const counts = { ...plan.counts, stuck: stuck.number };
   counts.waiting = Math.max(0, counts.waiting - stuck.number);
   const now = source.asOf.mission_s;
@@ -78,6 +79,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       order("cancel"),
     ),
     plan.edition_of && aboutEdition(plan),
+    unread && aboutUnread(unread),
     h("div.tiles", states.map(stateTile), source.live && lateTile(plan), invalidTiles(plan)),
     revisions,
     expected && outlookCard(expected),
@@ -103,6 +105,19 @@ function aboutEdition({ edition_of }) {
     "This is only an edition, made from the inputs that had come. ",
     h("a", { href: href("plan", { id: edition_of }) }, "The full plan"),
     " still runs on all of them.",
+  );
+}
+
+function aboutUnread({ sealed, files, examples }) {
+  const counts = [sealed > 0 && count(sealed, "sealed name"), files > 0 && count(files, "file")];
+  return (
+    sealed + files > 0 &&
+    h(
+      "p.sentence.warning",
+      `No task reads ${counts.filter(Boolean).join(" and ")} outside the plan's ranges, such as `,
+      named(examples.join(", ")),
+      ". Widen the ranges, and submit the file as a revision.",
+    )
   );
 }
 

@@ -1,0 +1,56 @@
+# One trace says how a result stands
+
+## The problem
+
+Testers that are models found, on real nodes, that each view had its own idea of a result that must not be used.
+
+- `status` counted only the tasks that `withdraw` had named, so a plan that was built on one read "all accepted".
+- An edition reads its gather's inputs and not the gather, so no withdrawal or revision of the gather reached it.
+- A revision of an input ran another plan's withdrawn task again, with the arguments for which it had been withdrawn.
+- Only `--latest` knew that a result was built on a replaced one. It walked back from the result on each call, which no listing could afford.
+- A redo that 0.5.0 made of a revision's task seemed to name its inputs' versions, so revisions left it out in silence.
+
+## Options
+
+Only the last was built. The others were argued.
+
+| option | why not, or why |
+| --- | --- |
+| Write a mark into each derived task | Millions of cells for one order, and a plan that comes later has none |
+| Walk back from each result that is read | A gather has 200,000 inputs, and a page has 10,000 rows |
+| Trace all plans again whenever one comes, as for withdrawals | Withdrawals are rare, but most fleets have a revision, and each new plan would read every filed one |
+| **Trace forward from the replaced tasks, and again only around new plans** | It depends on the plans alone. A read is a lookup, and a count goes by runs |
+
+The backward walk is deleted. A revision of 100,000 tasks with 100,000 outdated readers takes 0.39 s of one core to trace in the dev profile, beside 1 other plan or 400.
+That happens away from the node's thread, once for each plan that bears on it. A seeded test holds the trace that follows the news to a fresh one.
+
+## What a withdrawal reaches
+
+| derived from the withdrawn task | withdrawn | why |
+| --- | --- | --- |
+| What is built on it, or on an equal result | Yes | |
+| Its editions, whenever they are made | Yes | They run the same program with the same arguments |
+| A copy that a revision took along, or its namesake in a rival plan | If the withdrawing node did not know of it | A planner who sees both may mean just the old one, and `withdraw` says so. One who sees one task means the work |
+| A redo, or a run from the plan's own corrected file | No | These are how a planner replaces it. A revision warns if it runs one again unchanged |
+
+A revising node that knows of the withdrawal leaves the task behind, so both orders of events end alike.
+
+What the withdrawing node knew is the top bit of the withdrawal's timestamp. A new field would have changed every stored batch. Comparing the times of the withdrawal and
+the revision fails in a cut, where the later one has not heard of the earlier. Older withdrawals lack the bit, and reach no copies. Nor does the rest of a large order that a restart finishes.
+
+## Named versions
+
+A task that reads `map@TAG` keeps that version, so `--latest` cannot refuse it: no revision would ever clear that. It is marked as outdated all the same.
+An edition that another plan reads counts as named too.
+
+The redos of 0.5.0 are known by their names, which have the tag of the task that they repeat. One of a task that a revision *added* has no tag, and still counts as naming its inputs.
+
+## Wrong guesses
+
+- With editions withdrawn, `get --best --withdrawn` found none to read. It now takes the fullest if the gather itself is withdrawn.
+- One withdrawn task that stayed behind made `get --plan --latest` refuse its whole plan as outdated. It is now left out by itself.
+- The first trace asked all of a node's plans about each task of a revision. It now asks those that share names with it.
+
+## Not built
+
+A redo is not outdated when a revision changes only the arguments of the task that it repeats. It is built on nothing that was replaced.
