@@ -74,6 +74,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Names with two sources, and what is built on them](decisions/names-with-two-sources.md)
 - [One file across a rollout](decisions/one-file-across-a-rollout.md)
 - [One table of shards, and one migration](decisions/one-migration.md)
+- [One trace says how a result stands](decisions/how-a-result-stands.md)
 - [One word for one thing](decisions/one-word-for-one-thing.md)
 - [Other kinds on a running node, and versions side by side](decisions/kinds-without-a-restart.md)
 - [Overtaking, and not waiting for a chosen peer](decisions/overtaking.md)
