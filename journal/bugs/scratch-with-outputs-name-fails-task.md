@@ -1,6 +1,6 @@
 # A task fails if it leaves a scratch file with the name of its output
 
-**Open.** A tester that is a model found it on real nodes. [Its script](../../tests/bugs/scratch-with-outputs-name-fails-task/README) tells how it showed.
+A tester that is a model found it on real nodes. [Its script](../../tests/bugs/scratch-with-outputs-name-fails-task/README) tells how it showed.
 
 **Cause.** Any differing file with the output's name in its path is taken for output that a `cd` has lost. That came with the fix for [joined paths](joined-output-path-empties-result.md).
 
@@ -13,4 +13,4 @@ That let a script [delete outside its folder](climbing-path-leaves-scratch-folde
 **Options that lost,** by argument. A closer watch cannot help: `cd a; out=$PWD/$1; cd ..; echo 2 >> $out` loses output by the same write with which another script makes a draft.
 To spare a file that is older than the output would accept `echo 1 > $1; (cd a; echo 2 >> $1); echo 3 >> $1`. A try with an absolute path would fail programs that join it to `$PWD`.
 
-`known_issues::a_scratch_file_that_is_named_after_the_output_fails_the_run` shows it.
+**Fix.** [The output's path now leads to one place from every folder](../decisions/the-outputs-name.md), and the search for stray files is gone. `a_scratch_file_may_be_named_after_the_output` failed before.

@@ -1,6 +1,9 @@
 # A write to the output after a change of folder can go unseen
 
-**Open.** A model read it in the code, and tests then showed it. Only a part is fixed.
+A model read it in the code, and tests then showed it.
+
+**Fix.** [The output's path now leads to one place from every folder](../decisions/the-outputs-name.md), and the search for stray files is gone.
+`output_arrives_from_every_folder_and_process` failed before. What follows is how it stood in 0.6.0.
 
 **Cause.** `{output}` is a relative path, since [no path without dots survives both a `cd` and being joined to `$PWD`](../decisions/the-outputs-name.md). The warden looked only for files that were left
 in the working folder. A write that fails, or whose folder is removed, leaves none.
@@ -10,7 +13,6 @@ in the working folder. A write that fails, or whose folder is removed, leaves no
 
 **What is left.** A part is lost unseen if the rest is in place and no file is left of it. By reading, so is all of it if [a tool that opens the folder first](copy-after-cd-accepted-empty.md) put it in a folder that was then removed.
 The program does the same by hand, given that path.
-`known_issues::a_part_of_the_output_that_is_written_to_a_removed_folder_is_lost_unseen` shows it, for a removed folder and for an ignored error.
 
 **Two attempts that were built and undone.**
 

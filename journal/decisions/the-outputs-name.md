@@ -1,4 +1,56 @@
-# The output's name
+# The paths that a task is given
+
+A model that tried ten library calls which go by file names saw eight fail and two give wrong results. A world file was not found, so the coordinate 0 was accepted for 4500.
+And output that was written after a `cd` was [lost unseen](../bugs/write-after-cd-goes-unseen.md).
+
+## The output
+
+Five things are wanted of its path. Each has a script in tests/bugs or a test that shows what happens without it.
+
+| Option | Same place after `cd` | `$PWD/$1` | No dot to cut at | Equal without namespaces | Empty working folder |
+| --- | --- | --- | --- | --- | --- |
+| A bare, rare name, as in 0.6.0 | No | Yes | Yes | Yes | Yes |
+| A mount at a fixed place, and a link (argued) | Yes | Yes | Yes | No | No |
+| `../../(past the root)/…` (built for 0.6.0) | Yes | Yes | No | No | Yes |
+| `/../proc/self/fd/997/…` (built) | Yes | Yes | No | Yes | Yes |
+| **`/proc/self/fd/997/…`, and a link** | Yes | Yes | Yes | Yes | No |
+
+No path has all five. One that survives a `cd` and being joined to `$PWD` either begins with `..`, or begins with a name that the working folder has.
+
+I first took the dots for the smaller harm, and landed `/../proc` for commands with a bare `{output}`. That was wrong twice. SQLite 3.40 resolves paths itself, and refuses one that climbs past the root.
+And `rm -rf "$cache/${1%%.*}"` then deletes the whole cache. [An entry too many in `*`](../bugs/link-in-working-folder.md) loses nothing.
+
+These ways to hide the link lost by argument:
+
+- An overlay whose lower layer loses the entry while it is cached. The kernel calls that undefined, and it needs namespaces.
+- A link only if the script mentions `PWD`. A comment would then change what a program sees.
+- A second try with the link if the first leaves no output. A script that uses both `$1` and `$PWD/$1` would lose a part unseen.
+
+**Why a descriptor.** Without namespaces, only `/proc/self` leads to different places for different processes. `/dev/fd/997` is shorter, but gawk, as I recall its source, takes any such path for the descriptor.
+A link in the machine's `/dev/shm`, named for the task, would need a lock and a clean-up. Python, Java and others close unknown descriptors before they start a child, so a seccomp filter keeps this one.
+A refused `close_range` makes them close one at a time. glibc's `closefrom` would loop until the descriptor is gone, so its form of the call succeeds and does nothing.
+
+**Side files.** The output has a folder to itself, and anything else there that holds bytes fails the run. To adopt a lone file of another name would have spared `np.save` a correction,
+but would accept the draft of `step > $1.tmp && mv $1.tmp $1; exit 0`.
+
+## Inputs
+
+They lie under their own names, in numbered trees, so that names which collide need no other rule. A command without `{output}` gets relative paths, so its working folder stays empty.
+
+The listing has symbolic links then. With hard links, `gzip -d` would refuse a file. Inputs are copies, so their folders are simply writable. Between tries the warden removes what was added.
+An overlay would undo changes to the inputs too, but needs namespaces, and copies a whole database that is opened for writing. A large shared input can later be mounted on its name, as those over 16 MiB are now.
+
+## An old and a new node
+
+They cannot talk, but each may run the same open task. If its bytes depend on paths or threads, the runs differ once the two meet, and that is flagged like any mismatch. A checkpoint's key now covers the whole
+environment, so no run goes on from one of 0.6.0.
+
+## What is left
+
+`getcwd` and `realpath` give the slot's real path, which differs. The shell's `$PWD` does not. A mount at a fixed place would mend that only on nodes with namespaces, and was not built.
+`known_issues::the_real_path_of_the_working_folder_differs_between_nodes` shows it.
+
+## How 0.6.0 chose
 
 Up to 0.5.0, `{output}` was the bare word `output`, and [a scratch file of that name](../bugs/scratch-named-output-empties-result.md) spoilt the result.
 Programs that worked then must keep their bytes.
@@ -14,10 +66,3 @@ Programs that worked then must keep their bytes.
 
 No path without dots survives both a `cd` and being joined to `$PWD`. The rare name shows where output was left after a `cd`. That run fails. The name also shows
 in an output that holds its own path. Such a program runs again with `output`, and so keeps its bytes.
-
-These remain:
-
-- The bytes differ from those of 0.5.0 if the name is in the output only compressed or hashed, or if the output holds it and the kind keeps checkpoints.
-- A program that leaves a differing draft at `draft/$1` [fails](../bugs/scratch-with-outputs-name-fails-task.md).
-- A write after a `cd` [goes unseen](../bugs/write-after-cd-goes-unseen.md) if it leaves no file.
-- A program that puts its path into its output, and also makes and removes a scratch file named `output`, still collides.

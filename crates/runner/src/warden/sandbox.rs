@@ -43,6 +43,7 @@ const SYSTEM: &[&str] = &[
     "/proc",
     "/sys/fs/cgroup",
     "/sys/devices/system/cpu",
+    "/sys/kernel/mm",
 ];
 
 /// The settings whose change voids a checkpoint, by the start of their names. A machine may change

@@ -75,3 +75,13 @@ pub async fn silent_tmp(rig: &Rig) {
     let outcome = rig.run(&kind(&["sh", "-c", script]), &[]).await;
     assert_eq!(text(outcome), "0\n", "this is no longer a known issue");
 }
+
+pub async fn the_link_for_joined_paths_shows_in_the_working_folder() {
+    let listed = text(Rig::new().sh("touch a; echo * > $0").await);
+    assert_eq!(listed, "a proc\n", "this is no longer a known issue");
+}
+
+pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
+    let real_path = async || text(Rig::new().sh("pwd -P > $0").await);
+    assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");
+}

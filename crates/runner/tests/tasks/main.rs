@@ -193,6 +193,8 @@ fn main() -> ExitCode {
             a_run_that_its_node_suspends_gives_its_result,
         ],
         known_issues: [
+            the_link_for_joined_paths_shows_in_the_working_folder,
+            the_real_path_of_the_working_folder_differs_between_nodes,
             without_namespaces_a_silent_script_passes_for_one_that_falls_back_from_tmp,
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
             without_a_sentry_a_script_that_stops_its_own_step_is_taken_for_paused,
