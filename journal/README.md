@@ -114,9 +114,10 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The book of names](decisions/book-of-names.md)
 - [The console](decisions/console.md)
 - [The kernel reports signals](decisions/the-kernel-reports-signals.md)
+- [The machine that a task sees](decisions/a-tasks-machine.md)
 - [The main job, and the shape that it forced](decisions/main-job.md)
 - [The outlook](decisions/outlook.md)
-- [The output's name](decisions/the-outputs-name.md)
+- [The paths that a task is given](decisions/the-outputs-name.md)
 - [The simulator and the swarm](decisions/swarm.md)
 - [The state machine is four crates](decisions/four-crates.md)
 - [The swarm draws every command, and judges deletions from its own record](decisions/swarm-sees-deletions.md)
@@ -179,6 +180,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 
 - ["Every known pack is on two nodes" while results were lost](bugs/open-pack-gives-all-clear.md)
 - ["Only one copy" counted more datasets than it listed (W4)](bugs/w4-only-one-copy-count.md)
+- [`*` in the working folder matches a folder that the program did not make](bugs/link-in-working-folder.md)
 - [`--json` printed two values, half a value or none](bugs/json-output-not-one-value.md)
 - [`--latest` served a redo that was built on a replaced result](bugs/outdated-redo-passes-for-latest.md)
 - [`--rekey` revoked the wrong key](bugs/rekey-revokes-wrong-key.md)
