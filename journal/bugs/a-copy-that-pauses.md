@@ -21,4 +21,8 @@ of the longer one is cut there: both nodes hold the same bytes and hear the same
 Two more rules were argued later. `init` could sign the hash of the file at that path on its own machine, or nodes could compare theirs. Both refuse a fleet whose
 machines have different builds, which is what an absolute path is for. A bundle now gives a signed hash to a program of any size.
 
+**Tried: no vouch at first sight,** but for files in `/bin` and `/usr/bin` ([the patch](a-copy-that-pauses.patch)). Deleting `is_first` alone left the bug, since a new node also vouches for the kinds of the file that it was issued.
+With both gone the cut copy does not run, but neither does any whole one: 19 of the 22 tests of vouches fail, most at a node's first start. Every unsigned fleet and every installed program would need a command first.
+And the usual command, `init --installed`, vouches for whatever is there when the file arrives, which is the same cut copy. So it was not taken.
+
 **Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs. `known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind` shows what is left.

@@ -32,6 +32,7 @@ The same merge covers a mount that nobody expected. A running node still holds t
 
 - A stale copy beneath the disk is merged once, and removed. Packs that were deleted since come back, as after a restore.
 - The disk needs room for both stores. What does not fit stays in `spare-data`, unseen, and the node starts again in a later hour in which it has more room.
+- While the disk is away, the node knows as little as after a wipe. A name can get a second content, and a seal can leave out data that never left the disk.
 - The spare store fills the file system of the keys, up to the node's `storage`.
 
 **What is left.** A node that is not root cannot see beneath a mount. If a disk that it has never used is mounted while it is down, what it had confirmed stays there until the node next runs without the disk. The log warns of it once.

@@ -63,6 +63,7 @@ Wrong results were then accepted until the node restarted, since a hash counted 
 | Option | Verdict |
 | --- | --- |
 | Hash after every run | No window, but a tiny task pays for the whole bundle |
+| Hold each result until the next hash | No window, and no more hashing. But at most 64 outputs may wait, so a hash of 1 s allows 64 results in 100 s, and makes each up to 100 s late (reckoned, not built) |
 | Hash with the store's scrub | Up to 7 sols of wrong results |
 | Hash only the files that a run opened | A shorter window, but the recipe has one hash for each folder, and none for a file |
 | **A hash counts for 100 times as long as it took** | About 1% of a thread for each busy kind, and nothing for an idle one |

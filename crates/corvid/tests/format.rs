@@ -98,6 +98,12 @@ async fn write(program: &str, role: &str, kept: &Path) {
 }
 
 async fn opens_whole(version: &str, role: &str) {
+    opens_whole_in("data", version, role).await;
+    // The node takes this one into the store that it has.
+    opens_whole_in("spare-data", version, role).await;
+}
+
+async fn opens_whole_in(folder: &str, version: &str, role: &str) {
     let (kept, writer) = kept(version);
     if let Some(program) = writer {
         write(&program, role, &kept).await;
@@ -106,9 +112,12 @@ async fn opens_whole(version: &str, role: &str) {
     let fleet = start(dir.path(), PROGRAM, role, 100.0).await;
     fleet.kill_all();
     let node = &fleet.nodes()[0];
-    node.wipe().unwrap();
-    copy_store(&kept, &node.settings().data);
-    assert_eq!(Inspection::open(&node.settings().data).unwrap().damage, []);
+    let store = node.dir().join(folder);
+    if store.exists() {
+        node.wipe().unwrap();
+    }
+    copy_store(&kept, &store);
+    assert_eq!(Inspection::open(&store).unwrap().damage, []);
 
     let client = node.start().await.unwrap();
     let format = std::fs::read_to_string(node.settings().data.join("FORMAT")).unwrap();

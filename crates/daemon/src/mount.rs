@@ -169,7 +169,7 @@ impl Mount {
         let Some(point) = mount_point(&data) else { return };
         let Some(beneath) = Beneath::of(point) else {
             let is_new = !self.keys.join(NOTE).exists() && !real(&self.keys).starts_with(point);
-            if is_new && self.keys.join(corvid_store::SENT).exists() {
+            if is_new && !self.spare.exists() && self.keys.join(corvid_store::SENT).exists() {
                 tracing::warn!(
                     mount = %point.display(),
                     "if the node has run without this disk, that store is hidden: unmount the disk while the node runs, and mount it again once the log names a spare store"

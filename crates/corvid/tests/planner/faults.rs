@@ -15,6 +15,8 @@ fn a_node_with_another_fleet_s_key_gets_nothing_and_changes_nothing() {
     let keys = stranger.dir().join(&stranger.settings().keys);
     fs::remove_dir_all(&keys).unwrap();
     Authority::generate().unwrap().issue("r3").unwrap().save(&keys).unwrap();
+    // It would refuse a store of this fleet.
+    stranger.wipe().unwrap();
     basin.restart("r3");
     basin.put("r3", "theirs", "forged");
     basin.exec("r1", &["put", "ours", "-", "--wait"], b"secret").exits(0);

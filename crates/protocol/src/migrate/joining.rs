@@ -1,5 +1,7 @@
 //! What a store takes from another store of the same node.
 
+use std::collections::BTreeSet;
+
 use crate::book::Book;
 use crate::ledger::{Shard, ShardKey};
 use crate::record::Record;
@@ -17,6 +19,7 @@ pub fn joined(own: &[Record], book: &dyn Book, other: &[Record]) -> Vec<Record> 
     if own.iter().all(Record::is_drivers) {
         return other.cloned().collect();
     }
+    let keys = BTreeSet::from_iter(own.iter().map(Record::key));
     let (mut records, mut facts) = (Vec::new(), Vec::<(ShardKey, Shard)>::new());
     for record in other {
         match record {
@@ -28,6 +31,15 @@ pub fn joined(own: &[Record], book: &dyn Book, other: &[Record]) -> Vec<Record> 
                 records.push(record.clone());
             }
             Record::Unlisted(_) => records.push(record.clone()),
+            // The next start enters these in the book.
+            Record::Departed(..)
+            | Record::DepartedCompressed(..)
+            | Record::Prints(..)
+            | Record::Remains(..)
+                if !keys.contains(&record.key()) =>
+            {
+                records.push(record.clone());
+            }
             _ => {}
         }
     }
