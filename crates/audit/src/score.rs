@@ -130,6 +130,10 @@ impl Auditor {
                 Source::Task(input) => Some(data_at[input]?.max(latest)),
                 Source::Missing => None,
             });
+            // A repeat may read a revision's result, which counts towards no total.
+            if task.plan >= self.tasks.scenario_plans() {
+                return;
+            }
             let ready = data_at[task].map(|at| at.max(self.tasks.plans[task.plan].at));
             visit(
                 task,

@@ -59,6 +59,13 @@ pub struct Tasks {
     /// The last priority that a planner gave a task after submitting it.
     priorities: FxHashMap<Task, u8>,
     ids: FxHashMap<PlanId, usize>,
+    /// The repeats that read substitutes, and for their places the plans as the scenario has them.
+    renewed: FxHashMap<PlanId, Arc<Plan>>,
+    written: FxHashMap<usize, Arc<Plan>>,
+    /// For each repeat with an accepted result, the id under which it got its first.
+    carried: FxHashMap<usize, PlanId>,
+    /// The renewed first repeats whose submission has been seen.
+    dated: FxHashSet<usize>,
     outputs: FxHashMap<NameKey, (u32, u32)>,
 }
 
@@ -109,7 +116,10 @@ impl Tasks {
 
     pub fn submitted(&mut self, at: Millis, node: NodeId, place: usize, id: PlanId) {
         self.plans[place].is_made = true;
-        if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
+        // One that reads substitutes is shown before its submission is answered.
+        let is_new = self.ids.insert(id, place).is_none()
+            || self.is_renewed(id) && self.ids_of(place).count() == 1 && self.dated.insert(place);
+        if is_new && self.plans[place].submitter == node {
             let standing = self.plans[place].plan.def().repeat().map(|repeat| repeat.standing);
             self.plans[place].at = self.plans[place].plan.def().begins(at);
             for submitted in &mut self.plans[place..] {
@@ -130,6 +140,34 @@ impl Tasks {
         self.plans.push(Submitted { plan, submitter: node, home, at, is_made: true });
         self.ids.insert(id, place);
         self.derived.push(id);
+    }
+
+    pub fn is_renewed(&self, id: PlanId) -> bool {
+        self.renewed.contains_key(&id)
+    }
+
+    /// Takes a plan of the repeat in that place that reads substitutes.
+    pub fn add_renewed(&mut self, place: usize, id: PlanId, plan: Arc<Plan>) {
+        let known = &mut self.plans[place];
+        self.written.entry(place).or_insert_with(|| known.plan.clone());
+        if !self.carried.contains_key(&place) && known.plan.def().round() < plan.def().round() {
+            known.plan = plan.clone();
+        }
+        known.is_made = true;
+        self.renewed.insert(id, plan);
+        self.ids.insert(id, place);
+    }
+
+    /// A repeat is judged by the inputs of the plan that first has a result accepted. Results of
+    /// another plan that read otherwise are then wrong answers.
+    pub fn note_accepted(&mut self, id: PlanId) {
+        let place = self.plan(id).filter(|&it| self.plans[it].plan.def().repeat().is_some());
+        let Some(place) = place else { return };
+        if *self.carried.entry(place).or_insert(id) == id
+            && let Some(plan) = self.renewed.get(&id).or(self.written.get(&place))
+        {
+            self.plans[place].plan = plan.clone();
+        }
     }
 
     pub fn scenario_plans(&self) -> usize {

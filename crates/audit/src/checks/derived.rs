@@ -12,19 +12,37 @@ use corvid_core::time::Millis;
 use crate::auditor::Auditor;
 use crate::evidence::{Evidence, Hold};
 use crate::findings::Promise;
+use crate::tasks::Submitted;
 
 impl Auditor {
     pub(crate) fn derived(&mut self, at: Millis, node: NodeId, id: PlanId, bytes: &[u8]) {
-        if self.tasks.plan(id).is_some() {
-            return;
-        }
         let flaw = match Plan::from_bytes(bytes, &self.fleet) {
+            Ok(plan) if plan.def().renewal().is_some() => self.renew(id, Arc::new(plan)),
+            _ if self.tasks.plan(id).is_some() => None,
             Ok(plan) => self.take_up(at, node, id, Arc::new(plan)),
             Err(error) => Some(format!("made a plan that cannot be read: {error}")),
         };
         if let Some(flaw) = flaw {
             self.findings.broke(Promise::RightAnswer, |_| flaw);
         }
+    }
+
+    /// A repeat must be the scenario's, but for reading the results of revisions in place of its inputs.
+    fn renew(&mut self, id: PlanId, plan: Arc<Plan>) -> Option<String> {
+        let name = &plan.def().name;
+        let is_it = |it: &Submitted| it.plan.is_same_file(&plan, &self.fleet);
+        let Some(place) = self.tasks.plans.iter().position(is_it) else {
+            return Some(format!("made {name} of no standing plan's file"));
+        };
+        self.tasks.add_renewed(place, id, plan.clone());
+        let is_version = |written: &str, read: &str| {
+            let maker =
+                self.tasks.named(read).map(|it| (&self.tasks.plans[it.plan].plan, it.index));
+            maker.is_some_and(|(its, task)| its.plain_name(task) == written)
+        };
+        let mut substitutes = plan.def().renewal()?.substitutes.iter();
+        let (written, read) = substitutes.find(|(written, read)| !is_version(written, read))?;
+        Some(format!("{name} reads {read}, which is no revision of {written}"))
     }
 
     /// Gives the plan's first flaw.
