@@ -25,6 +25,7 @@ The price is that a short range stays silent if another plan does something else
 ## Cost
 
 Nothing is kept. Each answer unpacks the plan's seals away from the node's thread, and skips from header to header in each folder. Other plans are read only if something is left over, one at a time.
+For a plan of 200,000 tasks in a debug build on a loaded machine, an answer took 0.5 s with 400,000 sealed names, and 2.4 to 3.4 s with 2 million. Folders were not timed.
 
 ## What it cannot tell
 

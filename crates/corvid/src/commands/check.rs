@@ -1,6 +1,8 @@
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::env;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use anyhow::{anyhow, bail};
 use corvid_api::{Checked, NodeStatus, OtherPlan, ViewQuery};
 use corvid_audit::ceiling::{Doomed, Obstacle, Outlook};
 use corvid_core::fleet::{Fleet, Forecast};
-use corvid_core::ids::{NodeId, StartId};
+use corvid_core::ids::{NodeId, StartId, ranges_of};
 use corvid_core::io::Boot;
 use corvid_core::needs::UnsureNodes;
 use corvid_core::node::Node;
@@ -176,7 +178,11 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
                     "with {count} witnesses, losing one can stop acceptance; name four"
                 ));
             }
-            (when_idle(&plan, fleet, route, args.at), None, Vec::new())
+            let misspelt = plan.misspellings(&[]);
+            warnings.extend(misspelt.iter().map(ToString::to_string));
+            let stuck = misspelt.into_iter().flat_map(|it| it.waiting).flatten();
+            let stuck = ranges_of(BTreeSet::from_iter(stuck));
+            (when_idle(&plan, &stuck, fleet, route, args.at), None, Vec::new())
         }
     };
     let total = |of: fn(&corvid_core::plan::Block) -> u64| {
@@ -236,6 +242,7 @@ fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked, Vec<NodeStat
 /// What a node would say that has just started, in a fleet with nothing else to do.
 fn when_idle(
     plan: &Arc<Plan>,
+    stuck: &[Range<u32>],
     fleet: Fleet,
     route: Option<(Forecast, NodeId)>,
     at: Millis,
@@ -252,7 +259,7 @@ fn when_idle(
         limits: Default::default(),
     };
     let node = Node::start(boot, corvid_policy::by_name(corvid_policy::DEFAULT)?, Vec::new());
-    Some(PlanPreview::of(&node.inspect(0), plan.clone(), &[])?.answer().0)
+    Some(PlanPreview::of(&node.inspect(0), plan.clone(), stuck)?.answer().0)
 }
 
 impl Late {

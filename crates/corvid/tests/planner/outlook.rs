@@ -234,6 +234,9 @@ fn an_input_that_misspells_an_output_is_warned_of_and_not_expected() {
     ] {
         basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map(input)));
         basin.run("r1", "check p.toml").exits(0).says(told).says("1 task: missing inputs");
+        let fleet = basin.fleet.node("r1").dir().join("fleet.toml");
+        let idle = basin.exec("r1", &["check", "p.toml", "--fleet", fleet.to_str().unwrap()], b"");
+        idle.exits(0).says("no node was asked").says(told).says("1 task: missing inputs");
     }
     for input in ["mesh/{1..4}/fine", "raw/{1..9}"] {
         basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map(input)));
