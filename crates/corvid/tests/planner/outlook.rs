@@ -225,6 +225,9 @@ fn an_input_that_misspells_an_output_is_warned_of_and_not_expected() {
             "[[tasks]]\nname = 'map'\n{estimates}\noutput_size = '1 kB'\ngather = true\ninputs = ['{input}']\n"
         )
     };
+    let nodes = "[[node]]\nname = 'r{1..4}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1";
+    let kind = "[kind.copy]\ncommand = ['cp']";
+    basin.write("idle.toml", format!("name = 'idle'\nmax_drift_ppm = 200\n{nodes}\n{kind}"));
     for (input, told) in [
         ("mesh/{1..4}/corse", r#""mesh/1/corse", though one makes "mesh/1/coarse""#),
         ("mesh/{1..4}/preview", r#"no task makes the input "mesh/1/preview""#),
@@ -234,8 +237,7 @@ fn an_input_that_misspells_an_output_is_warned_of_and_not_expected() {
     ] {
         basin.write("p.toml", format!("name = 'p'\n{meshes}{}", map(input)));
         basin.run("r1", "check p.toml").exits(0).says(told).says("1 task: missing inputs");
-        let fleet = basin.fleet.node("r1").dir().join("fleet.toml");
-        let idle = basin.exec("r1", &["check", "p.toml", "--fleet", fleet.to_str().unwrap()], b"");
+        let idle = basin.run("r1", "check p.toml --fleet idle.toml");
         idle.exits(0).says("no node was asked").says(told).says("1 task: missing inputs");
     }
     for input in ["mesh/{1..4}/fine", "raw/{1..9}"] {
