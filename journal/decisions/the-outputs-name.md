@@ -47,7 +47,7 @@ environment, so no run goes on from one of 0.6.0.
 
 ## What is left
 
-`getcwd` and `realpath` give the slot's real path, which differs. The shell's `$PWD` does not. A mount at a fixed place would mend that only on nodes with namespaces, and was not built.
+`getcwd` and `realpath` give the slot's real path, which differs, and so does the shell's `$PWD`. To set that variable was undone: it mended only shells, and blinded the scripts in tests/bugs that tell nodes apart by it. A mount at a fixed place would mend that only on nodes with namespaces, and was not built.
 `known_issues::the_real_path_of_the_working_folder_differs_between_nodes` shows it.
 
 ## How 0.6.0 chose
