@@ -50,7 +50,8 @@ The sentry alone told seven cases apart on Debian's Linux 6.1 for ARM and for x8
 | --- | --- |
 | A timer | The kernel raises it in whichever process it interrupts, so the sender means nothing. Signals that the kernel makes count only if they are `SIGKILL`, `SIGTERM` or `SIGSTOP`. |
 | The kill for lack of memory | It can be sent from the task's own allocation, so the kernel's count still decides. |
-| `prlimit` | No tracepoint tells of it. `sys_enter` would slow every call on the machine, and ARM has `fentry` only from Linux 6.4. So limits are read as each process ends, which cannot tell who lowered them. |
+| `prlimit` | No tracepoint tells of it. `sys_enter` would slow every call on the machine, and ARM has `fentry` only from Linux 6.4. So limits are read as each process ends, which cannot tell who lowered them. They are also read at each check, since one that was lowered for 0.7 s gave a wrong result. |
+| `strace -p` | It attaches without a signal, and a tester that is a model had 65,536 bytes accepted for 1,048,576 on one run. But the process that it stops sends it `SIGCHLD`. One that goes from the task to a stranger counts as a lowered limit does. |
 | A freezer | The keeper still notices one that holds the node. A step that is frozen alone must first be moved, and that has a tracepoint. |
 | A refused fork | A cgroup counts its refusals. For other limits, a run is unsure within 1,000 threads of one. |
 
@@ -60,8 +61,9 @@ So the first such try of a program on a warden starts again. A program that sets
 ## What is left
 
 - One run no longer catches a flipped bit or a passing read error by chance. Spot checks would.
-- A limit that is lowered and raised again goes unseen, as does a debugger that attaches without a signal.
-  So does a lowered limit in a checkpoint, if the node goes down before that process ends.
+- A limit that is lowered and raised again between two checks goes unseen, as does a debugger that ignores `SIGCHLD`.
+- If every try is disturbed, only the node's log names the signal. `logs` says that the node could not carry the run out.
 - Without a sentry nothing sees a step's short pause, which the tracer often did. So there a kind with `checks_writes` is sure only if it is one process or `suspendable`,
-  and a task's own `SIGSTOP` passes for a pause.
+  and a task's own `SIGSTOP` passes for a pause. Neither can be eased safely (argued). A stop cuts a blocked write short without an error, so checking errors does not cover it.
+  To take a stop for a mere doubt would let `cpulimit` cut both runs alike. To hold up the task's `kill` would show its own stops, but not an outsider's between them, and a signal could fail that call.
 - The runner did not shrink. The sentry is 545 lines where the tracer was about 510, and the count of held calls and the rule for `/tmp` add more than they replace.

@@ -40,6 +40,8 @@ pub enum Doubt {
     FewProcesses,
     #[error("a signal interrupted a call that the node held up")]
     Interrupted,
+    #[error("a debugger was attached to one of its processes")]
+    Traced,
 }
 
 impl Doubt {

@@ -1,9 +1,9 @@
 //! The limits that tasks would inherit from the node. At each, the kernel fails one call or kills one
 //! step, and would do so at the same place in a second run.
 
-use std::io;
+use std::{fs, io};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
 const UNLIMITED: u64 = u64::MAX;
 
@@ -47,6 +47,17 @@ pub fn lift() -> io::Result<()> {
 /// The soft limits below which no process of a task has one, unless somebody lowers it.
 pub fn assured() -> [(Resource, u64); LEAST.len()] {
     LEAST.map(|(it, least, _)| (it, least.min(getrlimit(it).current.unwrap_or(UNLIMITED))))
+}
+
+/// Whether the process has a soft limit below those.
+pub fn is_lowered(pid: Pid) -> bool {
+    // After a heading, a line for each resource in turn: its name in 26 columns, then the soft limit.
+    let table = fs::read_to_string(format!("/proc/{pid}/limits")).unwrap_or_default();
+    let soft = |resource: Resource| {
+        let line = table.lines().nth(1 + resource as usize)?;
+        line.get(26..)?.split(' ').next()?.parse::<u64>().ok()
+    };
+    assured().into_iter().any(|(resource, least)| soft(resource).is_some_and(|it| it < least))
 }
 
 /// Why this machine must not run a program that does not check its writes. No second run would help.

@@ -31,6 +31,7 @@ mod sentry;
 mod settings;
 mod shared;
 mod size;
+mod stand_ins;
 mod stdout;
 mod sys;
 mod watch;
@@ -477,7 +478,8 @@ impl Warden {
 
         // An opening keeps the flags and locks that a task puts on it.
         let null = File::open("/dev/null")?;
-        let launch = Launch {
+        let tripwire;
+        let mut launch = Launch {
             environment: &order.environment,
             stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
@@ -489,6 +491,7 @@ impl Warden {
                 Program::Command { .. } => self.own_filter.as_deref(),
                 Program::Synthetic(_) => None,
             },
+            tripwire: None,
         };
         let (root, mut counter) = (self.folder.root(), None);
         if order.limits.patrol {
@@ -497,7 +500,8 @@ impl Warden {
                 counter = Some(*self.counter.get_or_insert_with(|| Counter::find(root)));
             }
         }
-        let places = Places::of(order, root, counter, &self.shared, granted, &mut lessons.survey)?;
+        let mut places =
+            Places::of(order, root, counter, &self.shared, granted, &mut lessons.survey)?;
         let reopenings = stdout.as_ref().is_some_and(Stdout::is_shared);
         let held = Some(Held { reopenings, ..places.held() });
         let held = held.filter(|it| *it != Held::default() && *self.can_hold_calls);
@@ -505,6 +509,10 @@ impl Warden {
             return Err(io::Error::other(UNWATCHED).into());
         }
         let filter = held.map(openings::filter).transpose().map_err(io::Error::other)?;
+        if held.is_none() && places.go_unheard() {
+            tripwire = openings::tripwire(places.held()).map_err(io::Error::other)?;
+            launch.tripwire = Some(&tripwire);
+        }
         let forks = (!order.checks_writes).then(|| {
             let forks = &*self.forks.get_or_insert_with(|| RefusedForks::find(&order.machine));
             (forks, forks.count())

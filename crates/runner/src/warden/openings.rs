@@ -26,7 +26,7 @@ use super::places::Places;
 use super::refusals::as_seen_by;
 use super::semaphores::{self, Request};
 use super::stdout::Stdout;
-use super::{Fault, sys};
+use super::{Fault, calls, stand_ins, sys};
 
 /// A call, and which of its arguments are the folder at which the path starts, the path, and the flags.
 type Call = (i64, Option<u8>, u8, Option<u8>);
@@ -47,6 +47,7 @@ const ENTRY_CALLS: &[Call] = &[
     (libc::SYS_mknodat, Some(0), 1, None),
     (libc::SYS_symlinkat, Some(1), 2, None),
     (libc::SYS_linkat, Some(2), 3, None),
+    (libc::SYS_bind, None, 1, None),
     (libc::SYS_renameat2, Some(2), 3, None),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_renameat, Some(2), 3, None),
@@ -68,6 +69,14 @@ const NAMING_CALLS: [Call; 2] =
 #[cfg(not(target_arch = "x86_64"))]
 const NAMING_CALLS: [Call; 2] =
     [(libc::SYS_linkat, Some(0), 1, None), (libc::SYS_unlinkat, Some(0), 1, None)];
+const FORKS: &[i64] = &[
+    libc::SYS_clone,
+    libc::SYS_clone3,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_fork,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_vfork,
+];
 /// The modes of `fallocate` that take no room.
 const FREEING: i32 =
     libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_COLLAPSE_RANGE | libc::FALLOC_FL_INSERT_RANGE;
@@ -86,14 +95,32 @@ pub struct Held {
     pub connections: bool,
     /// Every opening, to learn which are refused.
     pub inquiry: bool,
+    /// All that take a path, which the warden serves if it leads into a closed folder.
+    pub paths: bool,
 }
+
+type Failure = Box<dyn Error + Send + Sync>;
+type Rules = BTreeMap<i64, Vec<SeccompRule>>;
 
 pub fn can_be_held() -> bool {
     let filter = filter(Held { reopenings: true, ..Held::default() });
     filter.is_ok_and(|filter| sys::succeeds_in_child(|| sys::listen(&filter).is_ok()))
 }
 
-pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
+pub fn filter(held: Held) -> Result<BpfProgram, Failure> {
+    // Programs for another processor may run, but would not find what is served.
+    let foreign = if held.paths { libc::SECCOMP_RET_USER_NOTIF } else { libc::SECCOMP_RET_ALLOW };
+    compile(rules(held)?, libc::SECCOMP_RET_USER_NOTIF, foreign)
+}
+
+/// For a node without a listener. It kills at those calls, and at a fork, since a child's end can be hidden.
+pub fn tripwire(held: Held) -> Result<BpfProgram, Failure> {
+    let mut rules = rules(held)?;
+    rules.extend(FORKS.iter().map(|&call| (call, Vec::new())));
+    compile(rules, libc::SECCOMP_RET_KILL_PROCESS, libc::SECCOMP_RET_KILL_PROCESS)
+}
+
+fn rules(held: Held) -> Result<Rules, Failure> {
     let mask = if held.openings { O_ACCMODE } else { O_ACCMODE | O_EXCL };
     let has_flags = |at, &(mask, value): &(i32, i32)| {
         let test = SeccompCmpOp::MaskedEq(mask as u64);
@@ -119,18 +146,24 @@ pub fn filter(held: Held) -> Result<BpfProgram, Box<dyn Error + Send + Sync>> {
     let mut rules: BTreeMap<_, _> = rules.collect::<Result<_, _>>()?;
     rules.extend(CALLS.iter().filter(|_| held.inquiry).map(|it| (it.0, Vec::new())));
     rules.extend(held.connections.then(|| (libc::SYS_connect, Vec::new())));
+    for call in stand_ins::calls().filter(|_| held.paths) {
+        rules.insert(call, vec![calls::all_of([(5, SeccompCmpOp::Ne, sys::UNHELD)])?]);
+    }
     // The teller's call is one for no file.
     let only_tellers = (!held.reservations).then(|| has_flags(0, &(i32::MIN, i32::MIN)));
     rules.insert(libc::SYS_fallocate, Vec::from_iter(only_tellers.transpose()?));
+    Ok(rules)
+}
+
+fn compile(rules: Rules, action: u32, foreign_action: u32) -> Result<BpfProgram, Failure> {
     let arch = env::consts::ARCH.try_into()?;
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Log, arch)?;
     let mut program = BpfProgram::try_from(filter)?;
     for step in &mut program {
         match step.k {
-            // The library has no name for this action.
-            libc::SECCOMP_RET_LOG => step.k = libc::SECCOMP_RET_USER_NOTIF,
-            // Programs for another processor may run where the sandbox is off.
-            libc::SECCOMP_RET_KILL_PROCESS => step.k = libc::SECCOMP_RET_ALLOW,
+            // The library has no name for a listener's action.
+            libc::SECCOMP_RET_LOG => step.k = action,
+            libc::SECCOMP_RET_KILL_PROCESS => step.k = foreign_action,
             _ => {}
         }
     }
@@ -148,6 +181,14 @@ pub fn answer(
     let argument = |index: u8| call.data.args[usize::from(index)];
     let process = PathBuf::from(format!("/proc/{}", call.pid));
     let number = i64::from(call.data.nr);
+    if places.held().paths
+        && let Some(returned) = stand_ins::serve(&call, &process, places)?
+    {
+        return Ok(match returned {
+            Ok(Some((file, flags))) => sys::end_call_with(listener, call.id, file.as_fd(), flags),
+            ended => sys::end_call(listener, call.id, ended.err()),
+        }?);
+    }
     if number == libc::SYS_fallocate {
         if argument(1) as i32 & FREEING == 0 {
             let file = process.join(format!("fd/{}", argument(0) as i32));
@@ -167,14 +208,14 @@ pub fn answer(
     let opening = CALLS.iter().find(|it| it.0 == number);
     let [link, unlink] = NAMING_CALLS;
     let held = opening.or(ENTRY_CALLS.iter().chain([&unlink]).find(|it| it.0 == number));
-    let held = *held.expect("the filter holds up no other call");
+    let Some(&held) = held else { return Ok(sys::continue_call(listener, call.id)?) };
     let flags = held.3.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
     let path_in = |(_, folder, path, _): Call| {
         let start = match folder.map(|at| argument(at) as i32) {
             None | Some(libc::AT_FDCWD) => process.join("cwd"),
             Some(folder) => process.join(format!("fd/{folder}")),
         };
-        read_path(&process, argument(path)).map(|path| start.join(path))
+        read_path(&process, number, argument(path)).map(|path| start.join(path))
     };
     let (path, linked) = (path_in(held), (number == link.0).then(|| path_in(link)).flatten());
     let request = if semaphores::OPENINGS.iter().any(|&(mask, value)| flags & mask == value) {
@@ -220,7 +261,13 @@ fn read_memory<'a>(process: &Path, address: u64, bytes: &'a mut [u8]) -> Option<
     Some(&bytes[..length])
 }
 
-fn read_path(process: &Path, address: u64) -> Option<PathBuf> {
+/// The path that is an argument of this call.
+pub fn read_path(process: &Path, call: i64, mut address: u64) -> Option<PathBuf> {
+    if call == libc::SYS_bind {
+        let family = (libc::AF_UNIX as u16).to_ne_bytes();
+        read_memory(process, address, &mut [0; 2]).filter(|it| *it == family)?;
+        address += 2;
+    }
     let mut bytes = [0; libc::PATH_MAX as usize];
     let path = CStr::from_bytes_until_nul(read_memory(process, address, &mut bytes)?).ok()?;
     Some(OsStr::from_bytes(path.to_bytes()).into())

@@ -10,7 +10,7 @@ use rustix::process::Pid;
 
 use super::family::{self, Process, Stat};
 use super::sentry::Sentry;
-use super::{Fault, sys};
+use super::{Fault, inherited, sys};
 use crate::Doubt;
 use crate::protocol::Order;
 
@@ -44,12 +44,16 @@ impl<'a> Outsiders<'a> {
                 let cause = format!("something outside the task sent it signal {number}");
                 return Err(Fault::Disturbed(cause));
             }
+            if family.iter().any(|step| inherited::is_lowered(step.pid)) {
+                sentry.note_lowered_limit();
+            }
             // Only another try tells an outsider's `prlimit` from the program's own habit, which is a doubt.
             // A checkpoint could carry the harm into that.
             let can_repeat =
                 self.order.checkpoint.is_none() && self.began.elapsed() < CHEAP_TO_REPEAT;
             if can_repeat && sentry.is_newly_altered(self.order.program.name())? {
-                return Err(Fault::Disturbed("a limit or the cgroup of a step was changed".into()));
+                let cause = "a step had a limit or its cgroup changed, or a debugger attached";
+                return Err(Fault::Disturbed(cause.into()));
             }
             return Ok(());
         }

@@ -2,6 +2,7 @@
 //!
 //! A write that one of them refuses would be refused in a second run too, so it must be seen. That takes
 //! holding up calls, which a signal can then interrupt. If one has, the try serves only as a [`Survey`].
+//! No try counts that was refused: one that asks for a closed folder starts again with a stand-in.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -12,20 +13,16 @@ use rustix::io::Errno;
 
 use super::Fault;
 use super::family::Process;
-use super::log::Log;
 use super::openings::Held;
 use super::refusals::Refusals;
 use super::room::{Counter, Room};
 use super::sandbox::Granted;
 use super::semaphores::{self, Semaphores};
 use super::shared::{SharedFolders, needed_by};
-use crate::names::ANCHOR;
-use crate::protocol::{CHECKPOINT, Order};
+use crate::protocol::Order;
 
 /// Every Java program tries to make this folder for its statistics, and does the same without it.
 const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
-/// How programs complain of a write that a node refuses and another might not.
-const COMPLAINTS: [&str; 2] = ["Permission denied", "No space left on device"];
 /// Room for the semaphores that a run is making at any moment.
 const SEMAPHORE_BYTES: u64 = 1 << 20;
 
@@ -37,6 +34,8 @@ pub struct Survey {
     was_interrupted: bool,
     is_over: bool,
     has_semaphores: bool,
+    /// The closed folder that a try has written to.
+    asked_for: Option<PathBuf>,
     /// Whether every opening is to be held up, so that `refusals` has all.
     pub inquires: bool,
     pub refusals: Refusals,
@@ -59,7 +58,6 @@ pub struct Places<'a> {
     granted: Option<&'a Granted>,
     /// Its slot, and what it reads. The folders that lead there are the same in a `/tmp` of its own.
     needed: Vec<PathBuf>,
-    work: PathBuf,
     semaphores: Semaphores,
     /// By the device of each file system, with the most that the run may keep there.
     rooms: BTreeMap<u64, (Room, u64)>,
@@ -68,9 +66,7 @@ pub struct Places<'a> {
     /// Whether the run can write anywhere.
     is_unconfined: bool,
     held: Held,
-    /// The closed folder that the run has asked for, until it turns to its own.
-    lacks: Option<PathBuf>,
-    has_been_refused: bool,
+    is_unheard: bool,
 }
 
 impl<'a> Places<'a> {
@@ -93,13 +89,15 @@ impl<'a> Places<'a> {
         }
         let closed = shared.uncovered().filter(|_| is_confined).flat_map(Path::canonicalize);
         let closed = Vec::from_iter(closed);
-        held.entries = !closed.is_empty() && !survey.is_over;
+        held.paths = survey.asked_for.is_some();
+        held.entries = !closed.is_empty() && (held.paths || !survey.is_over);
         held.openings = held.entries || is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
         held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
         held.connections =
             held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
         held.semaphores = is_confined
+            && !held.paths
             && shared.uncovered().any(|it| it == semaphores::FOLDER)
             && (survey.has_semaphores || !survey.is_over);
         for (&disk, (folder, counter, most)) in &survey.disks {
@@ -112,20 +110,37 @@ impl<'a> Places<'a> {
             survey,
             granted,
             needed,
-            work: std::env::current_dir()?,
             semaphores,
             rooms,
             closed,
             is_unconfined,
             held,
-            lacks: None,
-            has_been_refused: false,
+            is_unheard: false,
         })
     }
 
     /// The calls of which it must be told.
     pub fn held(&self) -> Held {
         self.held
+    }
+
+    /// No call can be held up. Tells whether the run must then end at one that it could be refused.
+    pub fn go_unheard(&mut self) -> bool {
+        self.is_unheard = self.held.openings || self.held.reservations || self.held.semaphores;
+        self.is_unheard
+    }
+
+    pub fn is_unheard(&self) -> bool {
+        self.is_unheard
+    }
+
+    pub fn closed(&self) -> &[PathBuf] {
+        &self.closed
+    }
+
+    /// Whether some of the run's own files lie in the real folder.
+    pub fn needs_part_of(&self, closed: &Path) -> bool {
+        self.needed.iter().any(|it| it.starts_with(closed))
     }
 
     pub fn has_disk(&self) -> bool {
@@ -139,6 +154,9 @@ impl<'a> Places<'a> {
 
     /// A signal has interrupted a call that was held up. Tells whether the try can still count.
     pub fn note_interruption(&mut self) -> Result<bool, Fault> {
+        if let Some(asked) = &self.survey.asked_for {
+            return Err(Fault::Disturbed(lack_of(asked).to_string()));
+        }
         let can_hold_fewer = self.held.openings || self.held.inquiry;
         self.survey.was_interrupted |= can_hold_fewer;
         if self.held.semaphores && !can_hold_fewer {
@@ -158,25 +176,17 @@ impl<'a> Places<'a> {
     }
 
     /// The run is about to make or write what lies at this path.
-    pub fn note_write(&mut self, path: &Path) -> io::Result<()> {
-        // A relative path comes by way of the caller's folder there.
-        let is_absolute = !path.starts_with("/proc") || path.starts_with(ANCHOR);
+    pub fn note_write(&mut self, path: &Path) -> Result<(), Fault> {
         let folder = path.parent().and_then(|it| it.canonicalize().ok());
         let Some((folder, name)) = folder.zip(path.file_name()) else { return Ok(()) };
         let path = folder.join(name);
         if let Some(closed) = self.closed.iter().find(|it| self.is_open_elsewhere(it, &path)) {
-            // One that comes back to it after it has written elsewhere has not fallen back.
-            if self.has_been_refused && self.lacks.is_none() {
-                return Err(lack_of(closed));
+            // A stand-in would hide what the run may read there.
+            if self.held.paths || self.needed.iter().any(|it| closed.starts_with(it)) {
+                return Err(lack_of(closed).into());
             }
-            (self.lacks, self.has_been_refused) = (Some(closed.clone()), true);
-        } else if self.work.parent().is_some_and(|run| path.starts_with(run))
-            && let Some(closed) = self.lacks.take()
-            && !(is_absolute
-                && path.starts_with(&self.work)
-                && !path.starts_with(self.work.join(CHECKPOINT)))
-        {
-            return Err(lack_of(&closed));
+            self.survey.asked_for = Some(closed.clone());
+            return Err(Fault::Disturbed(lack_of(closed).to_string()));
         }
         if self.is_unconfined && !path.metadata().is_ok_and(|it| !it.is_file()) {
             self.watch_disk(
@@ -188,7 +198,7 @@ impl<'a> Places<'a> {
     }
 
     /// Whether the run could write to this path if it had such a folder of its own, and that matters.
-    fn is_open_elsewhere(&self, closed: &Path, path: &Path) -> bool {
+    pub fn is_open_elsewhere(&self, closed: &Path, path: &Path) -> bool {
         let Some(name) = path.strip_prefix(closed).ok().and_then(|it| it.iter().next()) else {
             return false;
         };
@@ -231,24 +241,6 @@ impl<'a> Places<'a> {
         Ok(())
     }
 
-    /// Fails unless the run so far has done without what it was refused. It has if its next write went to
-    /// `$TMPDIR`, and it did not complain. Where no call can be held up, only a complaint shows a refusal.
-    pub fn check_refusals(&self, log: &Log, is_listening: bool) -> io::Result<()> {
-        if let Some(closed) = &self.lacks {
-            return Err(lack_of(closed));
-        }
-        let may_be_refused = self.has_been_refused
-            || !is_listening
-                && (self.held.openings || self.held.reservations || self.held.semaphores);
-        match COMPLAINTS.iter().find(|&it| may_be_refused && log.to_string().contains(it)) {
-            Some(complaint) => Err(io::Error::other(format!(
-                "the program says {complaint:?}, which this node may have caused; \
-                 have it use $TMPDIR, or let the node make namespaces"
-            ))),
-            None => Ok(()),
-        }
-    }
-
     pub fn check(&mut self, family: &[Process]) -> io::Result<()> {
         if self.semaphores.has_other_file() {
             return Err(lack_of(Path::new(semaphores::FOLDER)));
@@ -257,7 +249,7 @@ impl<'a> Places<'a> {
     }
 }
 
-fn lack_of(folder: &Path) -> io::Error {
+pub fn lack_of(folder: &Path) -> io::Error {
     io::Error::other(format!(
         "the program writes to {folder:?}, and this node cannot give it one of its own; \
          have it use $TMPDIR, or let the node make namespaces"

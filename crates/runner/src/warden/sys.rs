@@ -27,6 +27,8 @@ use super::listener::Listener;
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
+/// As a sixth argument, it marks the calls that are made before the warden can answer any.
+pub const UNHELD: u64 = 0x636f_7276;
 
 pub struct Launch<'a> {
     pub environment: &'a [String],
@@ -38,6 +40,8 @@ pub struct Launch<'a> {
     pub memory_bytes: u64,
     /// A filter that the warden itself cannot be under.
     pub own_filter: Option<BpfProgramRef<'a>>,
+    /// One that ends the task at a call which would have been held up.
+    pub tripwire: Option<BpfProgramRef<'a>>,
 }
 
 /// Makes this process adopt its orphaned descendants, and deaf to every signal that it can ignore,
@@ -167,7 +171,8 @@ fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
         if let Some(teller) = Pid::from_raw(check(copy as c_int)?) {
             return Ok(teller);
         }
-        let _ = (process::chdir(c"/"), rustix::stdio::dup2_stdin(rung));
+        libc::syscall(libc::SYS_chdir, c"/".as_ptr(), 0, 0, 0, 0, UNHELD);
+        let _ = rustix::stdio::dup2_stdin(rung);
         libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
         while libc::fallocate(-1, 0, 0, 0) == 0 && libc::read(0, [0u8].as_mut_ptr().cast(), 1) == 1
         {
@@ -224,6 +229,25 @@ pub fn continue_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
 pub fn end_call(listener: BorrowedFd, id: u64, error: Option<rustix::io::Errno>) -> io::Result<()> {
     let error = error.map_or(0, |it| -it.raw_os_error());
     send_answer(listener, libc::seccomp_notif_resp { id, val: 0, error, flags: 0 })
+}
+
+/// Makes a task's call with these paths in place of its own. Its other arguments must be numbers, but
+/// for one at which it leaves less than a page. Gives that.
+pub fn call_on(
+    call: &libc::seccomp_data,
+    paths: &[(u8, CString)],
+    filled: Option<u8>,
+) -> Result<Vec<u8>, rustix::io::Errno> {
+    let (mut arguments, mut page) = (call.args, vec![0u8; libc::PATH_MAX as usize]);
+    let addresses = paths.iter().map(|(at, path)| (*at, path.as_ptr() as u64));
+    for (at, address) in addresses.chain(filled.map(|at| (at, page.as_mut_ptr() as u64))) {
+        arguments[usize::from(at)] = address;
+    }
+    let [a, b, c, d, e, f] = arguments;
+    // SAFETY: each address that the call takes is now that of one of those paths, or of the page.
+    let result = unsafe { libc::syscall(call.nr.into(), a, b, c, d, e, f) };
+    let errno = || rustix::io::Errno::from_io_error(&io::Error::last_os_error());
+    if result < 0 { Err(errno().unwrap_or(rustix::io::Errno::IO)) } else { Ok(page) }
 }
 
 fn send_answer(listener: BorrowedFd, mut answer: libc::seccomp_notif_resp) -> io::Result<()> {
@@ -361,8 +385,9 @@ impl Child<'_> {
             libc::syscall(libc::SYS_close_range, u32::MAX, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
         } as c_int)?;
         self.launch.confine()?;
+        let (program, argv, envp) = (self.program.as_ptr(), self.argv.as_ptr(), self.envp.as_ptr());
         // SAFETY: `pointers` ended both lists with null, and `spawn` keeps their strings alive.
-        unsafe { libc::execve(self.program.as_ptr(), self.argv.as_ptr(), self.envp.as_ptr()) };
+        unsafe { libc::syscall(libc::SYS_execve, program, argv, envp, 0, 0, UNHELD) };
         Err(io::Error::last_os_error())
     }
 }
@@ -383,7 +408,7 @@ impl Launch<'_> {
         let none = CapabilitySet::empty();
         let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
         thread::set_capabilities(None, sets)?;
-        if let Some(filter) = self.own_filter {
+        for filter in self.own_filter.into_iter().chain(self.tripwire) {
             seccompiler::apply_filter(filter).map_err(|_| io::Error::last_os_error())?;
         }
         if let Some(ruleset) = self.ruleset {

@@ -51,6 +51,8 @@ const OUT_OF_MEMORY: &str =
 const OUT_OF_PROCESSES: &str = "the node's cgroup refused a new process, which may have been the task's; raise its pids.max or TasksMax";
 const FOREIGN: &str = ": the sandbox ends so a program for another processor, such as a 32-bit one \
     on anything but x86-64 and ARM; build it for this one";
+const UNHEARD: &str = "the program forks or opens a file to write, and this node could refuse that \
+    unseen; allow the node a seccomp listener, or give the kind `checks_writes = true`";
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
     output; have it wait for its background processes, or kill them";
 const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
@@ -111,7 +113,9 @@ impl Watch<'_, '_> {
         }
         watched.and(copied)?;
         while self.read_log()? {}
-        self.places.check_refusals(self.log, self.listener.is_some())?;
+        if self.places.is_unheard() && status.signal() == Some(SIGSYS) {
+            return Err(io::Error::other(UNHEARD).into());
+        }
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
         self.check_memory(self.shared_bytes()?)?;
@@ -272,7 +276,6 @@ impl Watch<'_, '_> {
         let family = family::descendants()?;
         self.check_machine(&family)?;
         let counts = self.check_undisturbed(&family)?;
-        self.places.check_refusals(self.log, self.listener.is_some())?;
         let doubt = self.doubt_so_far()?;
         let Some(progress) = self.progress.as_mut().filter(|_| counts) else { return Ok(()) };
         progress.doubt = doubt;

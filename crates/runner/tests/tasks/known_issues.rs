@@ -10,7 +10,7 @@ use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
 use crate::refusals::NO_NAMESPACES;
 use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
-use crate::watching::STOPS_ITS_STEP;
+use crate::watching::{STOPS_ITS_STEP, with_restored_limit};
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
 pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
@@ -65,15 +65,21 @@ pub async fn traffic_on_disk(disk: &Path) {
     assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }
 
-pub async fn without_namespaces_a_silent_script_passes_for_one_that_falls_back_from_tmp() {
-    play("silent-tmp", NO_NAMESPACES);
+pub async fn without_namespaces_a_script_finds_a_file_in_tmp_that_it_cannot_read() {
+    play(
+        "left-in-tmp",
+        &format!("mount -t tmpfs none /dev/shm && seq 5 > /dev/shm/f && {NO_NAMESPACES}"),
+    );
 }
 
-pub async fn silent_tmp(rig: &Rig) {
-    let script =
-        "exec 2> /dev/null; seq 5 > /tmp/lines.$$; : > $TMPDIR/f; cat /tmp/lines.$$ | wc -l";
-    let outcome = rig.run(&kind(&["sh", "-c", script]), &[]).await;
+pub async fn left_in_tmp(rig: &Rig) {
+    let outcome = rig.sh("f=/dev/shm/f; [ -e $f ] || seq 5 > $f; cat $f | wc -l > $0").await;
     assert_eq!(text(outcome), "0\n", "this is no longer a known issue");
+}
+
+pub async fn a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen() {
+    let outcome = with_restored_limit(false).await;
+    assert_eq!(plain(outcome), b"step\n", "this is no longer a known issue");
 }
 
 pub async fn the_link_for_joined_paths_shows_in_the_working_folder() {

@@ -4,13 +4,16 @@ use std::env::consts::ARCH;
 use std::fs;
 use std::path::Path;
 
+use corvid_protocol::fleet::Kind;
+use corvid_protocol::ids::Hash;
+use corvid_runner::Outcome;
 use seccompiler::SeccompCmpArgLen::Dword;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
 use crate::disks::on_a_small_disk;
-use crate::rig::{Rig, awaiting, bash, is_given_up, kind, play, text};
+use crate::rig::{Rig, awaiting, bash, is_given_up, kind, play, sh, text};
 
 pub const NO_NAMESPACES: &str = "echo 0 > /proc/sys/user/max_mnt_namespaces";
 const SMALL_SHM: &str = "mount -t tmpfs -o size=8m tmpfs /dev/shm";
@@ -27,35 +30,55 @@ pub async fn reserving(disk: &Path) {
     assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
-pub async fn a_run_that_needs_a_tmp_which_the_node_cannot_give_has_no_result() {
+pub async fn a_run_that_needs_tmp_gives_the_same_bytes_without_namespaces_or_none() {
     play("closed-tmp", NO_NAMESPACES);
 }
 
+/// Each prints 5 where it has a `/tmp` of its own. If it is refused, it hides that, and prints something else.
+const USES_TMP: [&str; 13] = [
+    "seq 5 > /tmp/lines.$$; : > $TMPDIR/f; wc -l < /tmp/lines.$$",
+    "cd /dev/shm; seq 5 > lines; sort lines > $TMPDIR/f; wc -l < $TMPDIR/f",
+    "d=/tmp/cache; mkdir -p $d || d=$TMPDIR; echo 5 > $d/n; cat /tmp/cache/n",
+    "mkdir /tmp/lock && n=5; : > $TMPDIR/f; rmdir /tmp/lock; [ -e /tmp/lock ] || echo $n",
+    "d=$(mktemp -dp /tmp); touch $d/{1..5}; find $d -type f | wc -l; rm -r $d; ls $d",
+    "seq 5 > f; mv f /tmp/a; mv /tmp/a /tmp/b; ln /tmp/b /tmp/c; [ -s /tmp/c ] && wc -l < /tmp/c",
+    "(umask 077; : > /tmp/f); [ $(stat -c %a /tmp/f) = 600 ] && echo 5",
+    "ln -s /tmp there; echo 5 > there/n; cat /usr/../tmp/./n",
+    "echo 5 > /dev/shm/sem.a; cat /dev/shm/sem.a",
+    "echo 5 > /tmp/n; cat $(realpath /tmp/n); cat /tmp/n/",
+    "python3 -c 'import tempfile as t; print(t.TemporaryFile(dir=\"/tmp\").write(b\"12345\"))'",
+    "python3 -c 'import multiprocessing as m, multiprocessing.shared_memory as s
+m.get_context(\"fork\").Lock(); print(s.SharedMemory(create=True, size=5).size)'",
+    // The earlier ones have left nothing.
+    "echo 5 >> /tmp/n; cat /tmp/n /tmp/cache/n",
+];
+/// The same, by calls that only a real folder could answer.
+const NEEDS_REAL_TMP: [&str; 7] = [
+    "mkdir /tmp/d; cd /tmp/d && echo 5",
+    "cp /bin/echo /tmp/e; /tmp/e 5",
+    "echo 5 > f; ln -s $PWD/f /tmp/l; cat /tmp/l",
+    "echo 5 > /tmp/n; ln -s /tmp/n l; [ -L l ] && cat l",
+    "mkdir /tmp/d; echo 5 > /tmp/d/../n; cat /tmp/d/../../tmp/n",
+    "mkfifo /tmp/p && echo 5",
+    "python3 -c 'import socket as s; s.socket(s.AF_UNIX).bind(\"/tmp/s\"); print(5)'",
+];
+
 pub async fn closed_tmp(rig: &Rig) {
-    for step in ["seq 5 > /tmp/lines.$$", "cd /dev/shm; seq 5 > lines.$$", "mktemp -d -p /tmp"] {
-        let outcome = rig.run(&bash(&format!("{step}; echo last")), &[]).await;
-        assert!(is_given_up(&outcome), "{step}: {outcome:?}");
+    let mut wrong = Vec::new();
+    for script in USES_TMP.iter().chain(&NEEDS_REAL_TMP) {
+        let outcome = rig.run(&bash(&format!("exec 2> /dev/null; {script}; :")), &[]).await;
+        let is_right = match &outcome {
+            Outcome::Finished(output) => output.blob.hash == Hash::of(b"5\n"),
+            other => is_given_up(other) && NEEDS_REAL_TMP.contains(script),
+        };
+        wrong.extend((!is_right).then(|| format!("{script}: {outcome:?}")));
     }
-    for careless in [
-        "seq 5 > /tmp/lines.$$; sort /tmp/lines.$$ > $TMPDIR/sorted",
-        "exec 2> log; seq 5 > /tmp/lines.$$; sort /tmp/lines.$$ > sorted",
-        "exec 2> log; seq 5 > /tmp/lines.$$; : > $TMPDIR/f; seq 5 >> /tmp/lines.$$",
-    ] {
-        let outcome = rig.run(&bash(&format!("{careless}; echo last")), &[]).await;
-        assert!(is_given_up(&outcome), "{careless}: {outcome:?}");
-    }
-    for choice in [
-        "d=/tmp/cache.$$; mkdir -p $d 2> /dev/null || d=$TMPDIR",
-        "d=$(mktemp -dp /tmp 2> /dev/null || mktemp -dp /dev/shm 2> /dev/null || mktemp -d)",
-    ] {
-        let program = bash(&format!("{choice}; echo 5 > $d/n; cat $d/n"));
-        assert_eq!(text(rig.run(&program, &[]).await), "5\n", "{choice}");
-    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
     let program = bash("f=$(mktemp -d)/f; seq 5 > $f; wc -l < $f 2> /dev/null");
     assert_eq!(text(rig.run(&program, &[]).await), "5\n");
 }
 
-pub async fn programs_run_where_no_call_can_be_held_up() {
+pub async fn without_a_listener_only_a_run_that_cannot_have_been_refused_counts() {
     play("no-listener", NO_NAMESPACES);
 }
 
@@ -67,10 +90,14 @@ pub async fn no_listener(rig: &Rig) {
     let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refusal, arch).unwrap();
     seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
     for rig in [rig, &Rig::with(|_, settings| settings.sandbox = false)] {
-        assert_eq!(text(rig.sh("echo 5 > $0").await), "5\n");
+        assert_eq!(text(rig.run(&kind(&["echo", "5"]), &[]).await), "5\n");
+        let careful = Kind { checks_writes: true, ..sh("seq 5 | wc -l > $0") };
+        assert_eq!(text(rig.run(&careful, &[]).await), "5\n");
     }
-    let outcome = rig.sh("seq 5 > /tmp/lines.$$; cat /tmp/lines.$$ | wc -l > $0").await;
-    assert!(is_given_up(&outcome), "{outcome:?}");
+    for step in ["echo > /tmp/f.$$", "mkdir /tmp/d.$$", "(echo > /tmp/f.$$)"] {
+        let outcome = rig.run(&bash(&format!("exec 2>&-; {step} && echo 5; :")), &[]).await;
+        assert!(is_given_up(&outcome), "{step}: {outcome:?}");
+    }
 }
 
 pub async fn a_run_that_fills_another_disk_gives_no_result() {
@@ -92,10 +119,15 @@ pub async fn no_way_into_a_closed_tmp_goes_unseen() {
 }
 
 pub async fn closed_subfolder(rig: &Rig) {
-    for step in ["seq 5 >", "mkdir", "ln -s f", "ln f", "mv f", "mkfifo"] {
-        let program = bash(&format!("touch f; {step} /dev/shm/old/new; echo last"));
-        let outcome = rig.run(&program, &[]).await;
-        assert!(is_given_up(&outcome), "{step}: {outcome:?}");
+    // A folder of its own is another file system.
+    let links = "ln f $d/new 2>&1 | grep -q cross-device && cp f";
+    for step in ["seq 5 >", "mkdir", "ln -s f", links, "mv f", "mkfifo"] {
+        let script = format!("touch f; d=/dev/$0/old; [ -d $d ] || mkdir $d; {step} $d/new; ls $d");
+        let outcome = rig.run(&kind(&["bash", "-c", &script, "shm"]), &[]).await;
+        if !is_given_up(&outcome) {
+            assert_eq!(text(outcome), "new\n", "{step}");
+        }
+        assert!(!Path::new("/dev/shm/old/new").exists());
     }
     // No node lets it write to a readable folder, as Python tries to beside its modules.
     let mut program = bash("mkdir /dev/shm/old/cache; echo last");
@@ -151,7 +183,6 @@ pub async fn a_run_gives_no_result_if_its_semaphores_cannot_be_served() {
 
 pub async fn unserved(rig: &Rig) {
     for code in [
-        "open('/dev/shm/sem.a', 'w')",
         "import os, tempfile as t; os.write(t.mkstemp(prefix='sem.', dir='/dev/shm')[0], bytes(99))",
         "import _multiprocessing as m; [m.SemLock(1, 1, 1, f'/{n}', False) for n in range(2000)]",
     ] {

@@ -17,7 +17,7 @@ use libc::{SIGCONT, SIGSTOP};
 
 use self::bpf::{Program, Shared};
 use self::btf::Types;
-use self::programs::{LOST, LOWERED, MOVED, Programs, SHARED_BYTES, SIGNALS};
+use self::programs::{LOST, LOWERED, MOVED, Programs, SHARED_BYTES, SIGNALS, TRACED};
 use crate::Doubt;
 
 const KERNEL_TYPES: &str = "/sys/kernel/btf/vmlinux";
@@ -28,7 +28,9 @@ pub struct Sentry {
     attached: Vec<(Program, OwnedFd)>,
     /// As the try began.
     misses: Cell<u64>,
-    /// The programs of which a process has had its limits or its cgroup changed.
+    /// The kernel reports a limit only as its process ends.
+    has_found_lowered: Cell<bool>,
+    /// The programs of which a process has had its limits or its cgroup changed, or a debugger attached.
     altered: RefCell<HashSet<String>>,
 }
 
@@ -54,14 +56,32 @@ impl Sentry {
             let link = program.attach(tracepoint).map_err(refused)?;
             attached.push((program, link));
         }
-        Ok(Self { shared, enrolment, attached, misses: Cell::new(0), altered: RefCell::default() })
+        Ok(Self {
+            shared,
+            enrolment,
+            attached,
+            misses: Cell::new(0),
+            has_found_lowered: Cell::new(false),
+            altered: RefCell::default(),
+        })
     }
 
     /// Forgets what it has seen, and watches the descendants of this process.
     pub fn begin(&self) -> io::Result<()> {
         self.misses.set(self.count_misses()?);
+        self.has_found_lowered.set(false);
         self.shared.write([0; SHARED_BYTES])?;
         self.enrolment.run()
+    }
+
+    pub fn note_lowered_limit(&self) {
+        self.has_found_lowered.set(true);
+    }
+
+    fn read(&self) -> io::Result<[u8; SHARED_BYTES]> {
+        let mut seen = self.shared.read()?;
+        seen[LOWERED] |= u8::from(self.has_found_lowered.get());
+        Ok(seen)
     }
 
     /// The number of a signal that an outsider has sent.
@@ -71,18 +91,20 @@ impl Sentry {
         Ok(sent.find(|it| !(bears_pause && [SIGSTOP, SIGCONT].contains(it))))
     }
 
-    /// Whether a process has had its limits or its cgroup changed, as none of this program had before.
+    /// Whether a process has been altered, as none of this program had before.
     pub fn is_newly_altered(&self, program: &str) -> io::Result<bool> {
-        let seen = self.shared.read()?;
-        Ok(seen[LOWERED] | seen[MOVED] != 0 && self.altered.borrow_mut().insert(program.to_owned()))
+        let seen = self.read()?;
+        Ok(seen[LOWERED] | seen[MOVED] | seen[TRACED] != 0
+            && self.altered.borrow_mut().insert(program.to_owned()))
     }
 
     /// What may have disturbed the task, for all that the kernel can tell.
     pub fn doubt(&self, checks_writes: bool) -> io::Result<Option<Doubt>> {
-        let seen = self.shared.read()?;
+        let seen = self.read()?;
         Ok(Doubt::first_of([
             (seen[LOST] != 0 || self.count_misses()? != self.misses.get(), Doubt::LostEvent),
             (seen[MOVED] != 0, Doubt::Moved),
+            (seen[TRACED] != 0, Doubt::Traced),
             (seen[LOWERED] != 0 && !checks_writes, Doubt::LoweredLimit),
         ]))
     }

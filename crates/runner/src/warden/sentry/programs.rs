@@ -5,7 +5,7 @@
 
 use std::os::fd::OwnedFd;
 
-use libc::{SI_TIMER, SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use libc::{SI_TIMER, SIGCHLD, SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
 use super::btf::Types;
 use super::code::{Code, Is, Jump, RESULT, SCRATCH, TASK};
@@ -16,6 +16,7 @@ const WARDEN: usize = 0;
 pub const LOST: usize = 8;
 pub const LOWERED: usize = 9;
 pub const MOVED: usize = 10;
+pub const TRACED: usize = 11;
 /// One byte for each number.
 pub const SIGNALS: usize = 16;
 pub const SHARED_BYTES: usize = SIGNALS + 128;
@@ -58,7 +59,8 @@ impl<'a> Programs<'a> {
     pub fn on_signal(&self) -> Vec<u64> {
         let mut code = Code::new(self.shared);
         code.argument(TASK, 2);
-        let mut harmless = vec![self.unless_of_task(&mut code)];
+        let stranger = self.unless_of_task(&mut code);
+        let mut harmless = Vec::new();
 
         // An ignored signal wakes nobody, but `SIGCONT` ends a stop all the same.
         code.argument(RESULT, 0);
@@ -91,8 +93,24 @@ impl<'a> Programs<'a> {
         code.argument(RESULT, 0);
         code.index_shared(RESULT);
         code.report(SIGNALS);
+        code.land([stranger]);
+        harmless.extend(self.on_signal_to_stranger(&mut code));
         code.land(harmless);
         code.finish()
+    }
+
+    /// A debugger can attach without a signal. But the process that it stops sends it `SIGCHLD`,
+    /// which otherwise goes only to a parent.
+    fn on_signal_to_stranger(&self, code: &mut Code) -> [Jump; 3] {
+        code.argument(RESULT, 0);
+        let other_signal = code.jump_if(RESULT, Is::Unequal, SIGCHLD);
+        code.argument(TASK, 2);
+        code.load_shared(SCRATCH, WARDEN);
+        let to_warden = code.jump_by(TASK, Is::Equal, SCRATCH);
+        code.current_task(TASK);
+        let from_stranger = self.unless_of_task(code);
+        code.report(TRACED);
+        [other_signal, to_warden, from_stranger]
     }
 
     /// For `sched_process_exit(task)`. No tracepoint tells of `prlimit`, so this looks at what it left.
