@@ -30,6 +30,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A repeated put renews its pack](decisions/renewing-a-put.md)
 - [A retirement is not a loss](decisions/a-retirement-is-not-a-loss.md)
 - [A seal waits for evidence](decisions/seals-wait-for-evidence.md)
+- [A stand-in for `/tmp`](decisions/a-stand-in-for-tmp.md)
 - [A team's runway](decisions/a-teams-runway.md)
 - [A time on every dataset](decisions/a-time-on-every-dataset.md)
 - [Acceptance by terms](decisions/acceptance-by-terms.md)
