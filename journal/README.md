@@ -140,6 +140,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Where a second run is made, and what it costs](decisions/where-a-second-run-is-made.md)
 - [Where bytes live](decisions/store.md)
 - [Which bytes cross which link](decisions/hauling.md)
+- [Which open rows are limits, and which are bugs](decisions/limits-and-bugs.md)
 - [Which packs a backlog sends first](decisions/backlog.md)
 - [Who runs what: pushing work, pulling it, and how far to trust a rover](decisions/sharing.md)
 - [Who sent the signal](decisions/who-sent-the-signal.md)
