@@ -35,8 +35,17 @@ That happens away from the node's thread, once for each plan that bears on it. A
 
 A revising node that knows of the withdrawal leaves the task behind, so both orders of events end alike.
 
-What the withdrawing node knew is the top bit of the withdrawal's timestamp. A new field would have changed every stored batch. Comparing the times of the withdrawal and
-the revision fails in a cut, where the later one has not heard of the earlier. Older withdrawals lack the bit, and reach no copies. Nor does the rest of a large order that a restart finishes.
+A withdrawal says from which second on the copies are meant: all, or none. Comparing the times of the withdrawal and the revision would fail in a cut, where the later one has
+not heard of the earlier. It is an appended variant, so old batches keep their bytes. Two withdrawals join to the later one's words and the wider reach.
+
+The first version kept this in the top bit of the withdrawal's timestamp. A tester that is a model found three faults in it, each now with a test.
+
+- The bit outranked the clock, so of two withdrawals that were given apart the earlier reason and successor could win.
+- The rest of a large order that a restart finished reached no copies.
+- After an upgrade, a task that 0.6.0 had withdrawn and then run again in a revision was served with no sign.
+
+A withdrawal from before disk format 1.8 does not say what its node knew, but that cannot include a later plan. So it holds for the copies that were submitted in a later second.
+Taking all of them would refuse the sound successor of a result that was withdrawn because it had been replaced. One that crossed an earlier revision in a cut looks the same, and stays as narrow as it was.
 
 ## Named versions
 

@@ -22,7 +22,7 @@ impl Node {
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
         let (mut taken_over, mut waits) = (Vec::new(), Default::default());
-        let (mut old_names, mut starts) = (Vec::new(), None);
+        let (mut old_names, mut starts, mut finished) = (Vec::new(), None, None);
         for record in records {
             match record {
                 Record::OldShard(..)
@@ -74,7 +74,8 @@ impl Node {
                     self.names_mut().load_fetches(number, until, names)
                 }
                 Record::Order(plan, tasks, order, at) => {
-                    self.plans_mut().finish_order(plan, &tasks, &order, at)
+                    self.plans_mut().finish_order(plan, &tasks, &order, at);
+                    finished = Some((plan, tasks, order));
                 }
                 Record::Pack(manifest) => packs.push(manifest),
                 Record::Partial(manifest) => self.storage_mut().resume_partial(manifest),
@@ -103,6 +104,10 @@ impl Node {
         self.storage_mut().recheck_all();
         self.storage_mut().retract_filed_tokens();
         self.cx.ledger.loaded_by = Some(self.cx.start);
+        // Only now are the plans taken up that tell of rivals and successors.
+        if let Some((plan, tasks, order)) = finished {
+            self.plans_mut().extend_to_copies(plan, &tasks, &order);
+        }
         for plan in taken_over {
             self.plans_mut().announce_as_new_home(plan);
         }

@@ -87,10 +87,8 @@ fn stops() -> impl Strategy<Value = Stops> {
 }
 
 fn orders() -> impl Strategy<Value = Orders> {
-    let withdrawal = (0..2u32, "[ab]").prop_map(|(revision, reason)| Withdrawal {
-        revision,
-        reason,
-        successor: None,
+    let withdrawal = (0..2u32, "[ab]", 0..3u32).prop_map(|(revision, reason, copies_from)| {
+        Withdrawal { copies_from, revision, reason, successor: None }
     });
     (
         stops(),

@@ -112,6 +112,7 @@ pub struct Orders {
     pub priority: Option<(u32, u8)>,
     /// From the plan's submission.
     pub deadline: Option<(u32, Millis)>,
+    #[serde(with = "super::withdrawal::stored")]
     pub withdrawn: Option<Withdrawal>,
     pub skip: Skip,
     pub round: Round,
@@ -169,7 +170,8 @@ impl Lattice for TaskCell {
             mine.stops.join(&theirs.stops);
             mine.priority = mine.priority.max(theirs.priority);
             mine.deadline = mine.deadline.max(theirs.deadline);
-            mine.withdrawn = mine.withdrawn.take().max(theirs.withdrawn.clone());
+            let both = mine.withdrawn.take().into_iter().chain(theirs.withdrawn.clone());
+            mine.withdrawn = both.reduce(Withdrawal::joined);
             mine.skip = mine.skip.max(theirs.skip);
             mine.round = mine.round.max(theirs.round);
         }

@@ -48,10 +48,10 @@ fn orders(old: frozen::Orders) -> Orders {
     let withdrawn = match old.withdrawn {
         frozen::Withdrawn::No => None,
         frozen::Withdrawn::Undated { reason, successor } => {
-            Some(Withdrawal { revision: 0, reason, successor })
+            Some(Withdrawal::dated(0, reason, successor))
         }
         frozen::Withdrawn::Dated { revision, reason, successor } => {
-            Some(Withdrawal { revision, reason, successor })
+            Some(Withdrawal::dated(revision, reason, successor))
         }
     };
     Orders {

@@ -26,6 +26,7 @@ use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::ledger::twins::Twins;
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::plan::Plan;
+use crate::time::Millis;
 
 type AllTwins = BTreeMap<(BatchId, PlanId), Shared<Twins>>;
 
@@ -54,8 +55,8 @@ pub struct Taint {
 #[derive(Clone, Default, PartialEq)]
 struct Marked {
     withdrawn: Vec<Range<u32>>,
-    /// Those of them whose withdrawal [is for their copies](Withdrawal::is_for_copies) too.
-    with_copies: Vec<Range<u32>>,
+    /// The same, each with its [`Withdrawal::copies_from`].
+    copies_from: RangeMap<u32, u32>,
     flagged: Vec<Range<u32>>,
     /// Those of the flagged that are accepted, and those of these that are short.
     decided: Vec<Range<u32>>,
@@ -76,6 +77,7 @@ pub struct Untraced {
     bound: Box<[NameKey]>,
     disputes: usize,
     plans: BTreeMap<PlanId, Arc<Plan>>,
+    submitted: BTreeMap<PlanId, Millis>,
     /// Each plan with those that stand for the same file.
     rivals: BTreeSet<(PlanId, PlanId)>,
     new_plans: Option<NewPlans>,
@@ -93,7 +95,10 @@ impl Marked {
         }
         Self {
             withdrawn: those(|c| c.withdrawn().is_some()),
-            with_copies: those(|c| c.withdrawn().is_some_and(Withdrawal::is_for_copies)),
+            copies_from: runs
+                .within(batch.tasks())
+                .filter_map(|(tasks, cell)| Some((tasks, cell.withdrawn()?.copies_from)))
+                .collect(),
             flagged: those(TaskCell::flagged),
             decided: those(|c| c.flagged() && c.closed),
             short: those(TaskCell::is_short),
@@ -184,6 +189,7 @@ impl<'a> Inspector<'a> {
             bound: node.names.rolls().bound_names().take_while(|_| has_causes).collect(),
             disputes,
             rivals: self.rivals_of(plans.keys().copied()),
+            submitted: plans.keys().map(|id| (*id, node.plans[id].header.submitted)).collect(),
             plans,
             new_plans,
             version: ledger.version(),
@@ -264,7 +270,9 @@ impl Untraced {
             if !graph.is(task, |it| &it.skipped) {
                 graph.spread(&twins, (Some(task), name), task, &mut on_withdrawn);
             }
-            copies.extend(graph.copies(task, &self.rivals).into_iter().map(|it| (it, task)));
+            copies.extend(
+                graph.copies(task, &self.rivals, &self.submitted).into_iter().map(|it| (it, task)),
+            );
         }
         for (copy, task) in copies {
             withdrawn.insert(alone(copy));

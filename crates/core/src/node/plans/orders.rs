@@ -39,6 +39,7 @@ impl PlansMut<'_> {
         let id = self.next_order_id();
         let id = if self.plans.is_contested(plan) { id.for_one_rival() } else { id };
         self.give(plan, tasks, order, id, self.cx.mission_time());
+        self.extend_to_copies(plan, tasks, order);
         self.cx.push_soon();
         Ok(())
     }
@@ -105,22 +106,21 @@ impl PlansMut<'_> {
         for tasks in tasks {
             self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, id, at));
         }
-        if matches!(order, Order::Withdraw { .. }) {
-            self.withdraw_copies(plan, tasks);
-        }
     }
 
-    /// A planner who can see a task's rival or successor may mean just the one that is named. Any other
-    /// means the work itself, whatever plans other nodes have made of it.
-    fn withdraw_copies(&mut self, plan: PlanId, tasks: &[Range<u32>]) {
-        // A start that finishes an order has yet to take up the plans that would tell.
-        if !self.cx.has_recovered() || self.plans.is_contested(plan) {
+    /// A planner who can see a task's rival or successor may mean to withdraw just the one that is named.
+    /// Any other means the work itself, whatever plans other nodes have made of it.
+    pub fn extend_to_copies(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order) {
+        if !matches!(order, Order::Withdraw { .. }) || self.plans.is_contested(plan) {
             return;
         }
         let replaced = self.plans.replaced(plan);
         for tasks in tasks.iter().flat_map(|tasks| replaced.gaps(tasks)) {
             self.cx.ledger.apply(plan, tasks, |_, cell| {
-                let withdrawn = Some(cell.withdrawn()?.for_copies());
+                let withdrawn = Some(Withdrawal {
+                    copies_from: Withdrawal::ALL_COPIES,
+                    ..cell.withdrawn()?.clone()
+                });
                 Some(TaskCell::of_orders(Orders { withdrawn, ..Orders::default() }))
             });
         }
@@ -144,7 +144,8 @@ pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Optio
         Order::Withdraw { reason, successor } => {
             let revision = hybrid_timestamp(known.withdrawn.map(|it| it.revision), at);
             let (reason, successor) = (reason.clone(), successor.clone());
-            orders.withdrawn = Some(Withdrawal { revision, reason, successor });
+            let copies_from = Withdrawal::NO_COPIES;
+            orders.withdrawn = Some(Withdrawal { revision, reason, successor, copies_from });
         }
         _ if !cell.takes_orders() => return None,
         Order::Cancel => orders.stops = Stops::cancel(id, known.stops.standing_retries()),

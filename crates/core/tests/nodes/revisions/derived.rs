@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
+use corvid_core::ledger::runs::Runs;
+use corvid_core::ledger::task::{Orders, TaskCell, Withdrawal};
+use corvid_core::ledger::{BatchId, Shard, ShardKey};
 use corvid_core::node::inspect::Taint;
+use corvid_core::record::Record;
+use corvid_core::time::SECOND;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,6 +57,68 @@ fn a_withdrawal_of_a_result_that_is_known_to_be_replaced_spares_its_successor() 
     revise(&mut bench, 0, p, meshes("2")).unwrap();
     withdraw(&mut bench, 0, q);
     assert_eq!(validity(&bench, "drive"), [false; 2]);
+}
+
+#[test]
+fn of_two_withdrawals_that_are_given_apart_the_later_is_told_and_both_hold() {
+    for is_revised in [false, true] {
+        let mut bench = Bench::new();
+        let [p, q] = [meshes("1"), routes()].map(|plan| bench.submit(0, &plan));
+        if !is_revised {
+            withdraw(&mut bench, 0, q);
+        }
+        meet(&mut bench);
+        for (node, reason) in [(1, "wrong at first"), (0, "corrected")] {
+            bench.wait(HOUR);
+            if is_revised && node == 0 {
+                revise(&mut bench, 0, p, meshes("2")).unwrap();
+            }
+            order(&mut bench, node, q, Order::Withdraw { reason: reason.into(), successor: None });
+        }
+        meet(&mut bench);
+        let told = bench.hosts[1].node.inspect(0).withdrawal(TaskId { plan: q, index: 0 });
+        assert_eq!(told.unwrap().1.reason, "corrected");
+        assert_eq!(validity(&bench, "drive"), [true, false]);
+    }
+}
+
+#[test]
+fn a_withdrawal_that_a_start_finishes_reaches_as_far_as_any() {
+    for knows_revision in [false, true] {
+        let mut bench = Bench::new();
+        let [p, plan] = [meshes("1"), routes()].map(|plan| bench.submit(0, &plan));
+        meet(&mut bench);
+        revise(&mut bench, 0, p, meshes("2")).unwrap();
+        if knows_revision {
+            meet(&mut bench);
+        }
+        bench.wait(HOUR);
+        let order = Order::Withdraw { reason: "steep".into(), successor: None };
+        bench
+            .command(1, Command::BeginOrder { plan, tasks: std::iter::once(0..2).collect(), order })
+            .unwrap();
+        bench.restart(1, bench.hosts[1].disk.clone());
+        meet(&mut bench);
+        assert_eq!(validity(&bench, "drive"), [!knows_revision, false]);
+    }
+}
+
+#[test]
+fn a_withdrawal_of_disk_format_1_7_holds_for_the_copies_that_were_made_after_it() {
+    for (hours, holds) in [(1, true), (3, false)] {
+        let mut bench = Bench::new();
+        let [p, plan] = [meshes("1"), routes()].map(|plan| bench.submit(0, &plan));
+        bench.wait(2 * HOUR);
+        revise(&mut bench, 0, p, meshes("2")).unwrap();
+        let at = bench.hosts[0].node.ledger().header(plan).unwrap().submitted + hours * HOUR;
+        let withdrawn = Some(Withdrawal::dated((at / SECOND) as u32, "steep".into(), None));
+        let cell = TaskCell::of_orders(Orders { withdrawn, ..Orders::default() });
+        let key = ShardKey::Tasks(BatchId { plan, number: 0 });
+        let record = Record::Shard(key, Shard::Tasks(Runs::single(0..1, cell).into()));
+        bench.restart(1, [(record.key(), record)].into());
+        meet(&mut bench);
+        assert_eq!(validity(&bench, "drive"), [holds, false]);
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use super::{AllTwins, Marked, alone};
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::plan::{Plan, Prefixes};
+use crate::time::{Millis, SECOND};
 
 pub(super) struct Graph<'a> {
     plans: &'a BTreeMap<PlanId, Arc<Plan>>,
@@ -44,8 +45,16 @@ impl<'a> Graph<'a> {
     }
 
     /// The other tasks that do the work of this withdrawn one, and for which its withdrawal holds.
-    pub fn copies(&self, named: TaskId, rivals: &BTreeSet<(PlanId, PlanId)>) -> BTreeSet<TaskId> {
-        let is_for_copies = self.is(named, |it| &it.with_copies);
+    pub fn copies(
+        &self,
+        named: TaskId,
+        rivals: &BTreeSet<(PlanId, PlanId)>,
+        submitted: &BTreeMap<PlanId, Millis>,
+    ) -> BTreeSet<TaskId> {
+        let from = self.marked[&BatchId::of(named)].copies_from.get(&named.index);
+        let is_meant = |plan| {
+            submitted.get(&plan).zip(from).is_some_and(|(at, &from)| at / SECOND >= from.into())
+        };
         let (mut found, mut open) = (BTreeSet::new(), vec![named]);
         while let Some(task) = open.pop() {
             let source = &self.plans[&task.plan];
@@ -53,12 +62,12 @@ impl<'a> Graph<'a> {
                 let plan = &self.plans[&id];
                 let index = match plan.def().edition() {
                     Some(edition) => plan.producer(&(source.name(task.index) + &edition.tag)),
-                    None => plan.copy_of(task, source).filter(|_| is_for_copies),
+                    None => plan.copy_of(task, source).filter(|_| is_meant(id)),
                 };
                 Some(TaskId { plan: id, index: index? })
             });
             let rivals = rivals.range((task.plan, PlanId([0; 8]))..=(task.plan, PlanId([255; 8])));
-            let namesakes = rivals.filter(|_| is_for_copies).filter_map(|&(_, plan)| {
+            let namesakes = rivals.filter(|it| is_meant(it.1)).filter_map(|&(_, plan)| {
                 let index = self.plans.get(&plan)?.producer(&source.name(task.index))?;
                 Some(TaskId { plan, index })
             });
