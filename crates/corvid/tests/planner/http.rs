@@ -14,7 +14,7 @@ use serde_json::Value;
 use crate::support::Basin;
 
 impl Basin {
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         self.runtime.block_on(self.fleet.node("r1").client()).unwrap()
     }
 

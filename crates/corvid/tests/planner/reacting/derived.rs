@@ -132,6 +132,25 @@ fn every_read_and_count_tells_of_a_replaced_result_at_any_depth_and_by_any_name(
 }
 
 #[test]
+fn metrics_count_the_withdrawn_and_the_outdated_of_each_plan() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.finish("p", &(say("a", "first") + &say("b", "dusty")));
+    basin.correct("p", &(say("a", "second") + &say("b", "dusty")));
+    basin.finish("q", &(copy("c", "a") + &copy("d", "b") + &copy("e", "d")));
+    basin.until("r1", "status", |ran| ran.mentions("1 outdated"));
+    basin.run("r1", "withdraw p b --reason dust").exits(0);
+    let metrics = basin.runtime.block_on(basin.client().metrics()).unwrap();
+    let count = |gauge: &str, plan: &str| {
+        let mut lines =
+            metrics.lines().filter(|it| it.starts_with(&format!("corvid_{gauge}_tasks")));
+        lines.find_map(|it| Some(it.split_once(&format!("name=\"{plan}\"}} "))?.1))
+    };
+    let counts =
+        ["p", "q"].map(|plan| ["withdrawn", "outdated"].map(|it| count(it, plan).unwrap()));
+    assert_eq!(counts, [["1", "0"], ["2", "1"]], "{metrics}");
+}
+
+#[test]
 fn the_status_of_a_revised_plan_has_the_record_of_its_revision() {
     let basin = Basin::with(&fleet(1, 2));
     basin.finish("p", &say("a", "first"));
