@@ -24,6 +24,19 @@ Only the last was built. The others were argued.
 The backward walk is deleted. A revision of 100,000 tasks with 100,000 outdated readers takes 0.39 s of one core to trace in the dev profile, beside 1 other plan or 400.
 That happens away from the node's thread, once for each plan that bears on it. A seeded test holds the trace that follows the news to a fresh one.
 
+## Filed plans
+
+Only a filed plan's outputs are on its card, so the first trace after a start read all filed plans in one turn of the node's thread, and kept them. Now a survey notes their inputs in turns and lets each go.
+With 20 filed plans of 200,000 rows, in the dev profile on a loaded machine, measured once:
+
+| | first question | the node then has |
+| --- | --- | --- |
+| All at once | 1.0 s, in one turn | 202 MB |
+| **A survey** | 1.4 s, a plan a turn | 76 MB |
+
+Plans of templates cost next to nothing either way. The first question still waits for every filed plan of rows. Inputs on the cards would end that for new plans, and were not built.
+A trace of withdrawals or flags still reads all plans at once, as it did in 0.6.0.
+
 ## What a withdrawal reaches
 
 | derived from the withdrawn task | withdrawn | why |

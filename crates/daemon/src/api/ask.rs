@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use corvid_api::{AsOf, View};
-use corvid_core::node::inspect::Inspector;
+use corvid_core::node::inspect::{Inspector, Survey, Untraced};
 
 use super::Api;
 use super::refusal::Result;
@@ -14,24 +14,40 @@ use crate::handle::on_disk;
 /// How many rows are made in one turn on the node's thread.
 pub const ROWS_A_TURN: usize = 500;
 
+/// What must be done before a question can be answered.
+enum Lack {
+    Survey(Survey),
+    Trace(Untraced),
+}
+
 impl Api {
     /// Runs `look` on the node's thread, once the withdrawals and flags that the node knew of when
     /// it was asked have been traced. Waiting for later ones too could last as long as they come.
     pub async fn inspect<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Inspector) -> T + Send + 'static,
+        mut look: impl FnOnce(&Inspector) -> T + Send + 'static,
     ) -> Result<T> {
-        let taint = self.taint.lock().await.clone();
-        let looked = self.handle.query(move |node, now| {
-            let node = node.inspect(now);
-            match node.outdates(&taint) {
-                None => Ok(look(&node.with_taint(taint))),
-                Some(untraced) => Err(Box::new((untraced, look))),
+        let untraced = loop {
+            let taint = self.taint.lock().await.clone();
+            let looked = self.handle.query(move |node, now| {
+                let node = node.inspect(now);
+                if let Some(survey) = node.survey_for(&taint) {
+                    return Err(Box::new((Lack::Survey(survey), look)));
+                }
+                match node.outdates(&taint) {
+                    None => Ok(look(&node.with_taint(taint))),
+                    Some(untraced) => Err(Box::new((Lack::Trace(untraced), look))),
+                }
+            });
+            let lack;
+            (lack, look) = match looked.await? {
+                Ok(seen) => return Ok(seen),
+                Err(unseen) => *unseen,
+            };
+            match lack {
+                Lack::Survey(survey) => self.survey(survey).await?,
+                Lack::Trace(untraced) => break untraced,
             }
-        });
-        let (untraced, look) = match looked.await? {
-            Ok(seen) => return Ok(seen),
-            Err(unseen) => *unseen,
         };
         // The trace goes on if this client gives up, so that an impatient one gets there too.
         let mut latest = self.taint.clone().lock_owned().await;
@@ -43,6 +59,21 @@ impl Api {
         };
         let taint = on_disk(u64::MAX, trace).await;
         Ok(self.handle.query(move |node, now| look(&node.inspect(now).with_taint(taint))).await?)
+    }
+
+    /// Like a trace, it goes on if this client gives up. Others wait for it, and make none of their own.
+    async fn survey(&self, mut survey: Survey) -> Result<()> {
+        let (mut latest, handle) = (self.taint.clone().lock_owned().await, self.handle.clone());
+        let work = async move {
+            if !latest.is_surveyed() {
+                while !survey.is_over() {
+                    survey = handle.peek(move |node, now| node.inspect(now).survey(survey)).await?;
+                }
+                *latest = Arc::new(survey.into_taint());
+            }
+            Ok(())
+        };
+        tokio::spawn(work).await.expect("a panic stops the node")
     }
 
     /// Answers from the node's state, unless an old disk could make the answer wrong and the

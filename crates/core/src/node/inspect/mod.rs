@@ -51,7 +51,7 @@ pub(super) use self::stage::{Case, Chances};
 pub use self::stage::{DeadEnd, Stage};
 pub use self::standing::NamedRepeats;
 pub use self::stuck::{Bar, Obstacle};
-pub use self::taint::{Taint, Untraced};
+pub use self::taint::{Survey, Taint, Untraced};
 pub use self::tasks::TaskReport;
 pub use self::unread::Folder;
 pub use self::why::{Hold, Wait};

@@ -6,6 +6,7 @@
 
 mod graph;
 mod outdating;
+mod survey;
 mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use self::graph::Graph;
 use self::outdating::{NewPlans, Outdating};
+pub use self::survey::Survey;
 use super::Inspector;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::ledger::runs::{Runs, Shared, ranges_of};

@@ -168,7 +168,8 @@ impl Filed {
         self.lookups.get_mut(&id)
     }
 
-    fn read(&self, id: PlanId) -> Option<Known> {
+    /// Keeps nothing of it in memory.
+    pub fn read(&self, id: PlanId) -> Option<Known> {
         let dossier = self.cabinet.read(DossierId::of_plan(id))?;
         crate::cover!("a filed plan is read");
         let mut ledger = Ledger::default();

@@ -7,7 +7,7 @@ use corvid_core::ledger::task::{Orders, TaskCell, Withdrawal};
 use corvid_core::ledger::{BatchId, Shard, ShardKey};
 use corvid_core::node::inspect::Taint;
 use corvid_core::record::Record;
-use corvid_core::time::SECOND;
+use corvid_core::time::{SECOND, SOL};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -196,6 +196,50 @@ fn a_trace_that_follows_the_news_equals_a_fresh_one_and_its_counts_add_up() {
         }
     }
     assert_eq!(seen, [true; 3]);
+}
+
+#[test]
+fn after_a_survey_the_trace_reads_only_the_filed_plans_that_a_revision_bears_on() {
+    let mut bench = Bench::new();
+    let p = bench.submit(0, &meshes("1"));
+    revise(&mut bench, 0, p, meshes("2")).unwrap();
+    let mut ids = vec![p, bench.submit(0, &routes())];
+    ids.push(bench.submit(0, &small("paper", &[("figure", "", &["drive"])])));
+    for k in 0..4 {
+        let row = |i| BlockDef { name: format!("other/{k}/{i}"), ..block("", 1, &[], false) };
+        let name = format!("other-{k}");
+        let plan =
+            bench.submit(0, &PlanDef { name, ..plan(0..4, (0..100_000).map(row).collect()) });
+        let tasks = std::iter::once(0..100_000).collect();
+        bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+        ids.push(plan);
+    }
+    bench.link_all();
+    let are_filed =
+        |it: &Bench| ids.iter().all(|&id| it.hosts[0].node.ledger().is_filed(ShardKey::Header(id)));
+    while !are_filed(&bench) {
+        assert!(bench.now < 20 * SOL, "the plans are never filed");
+        while (0..NODES).any(|node| bench.finish(node, false)) {}
+        bench.wait(HOUR);
+        bench.drain();
+    }
+    bench.restart(0, bench.hosts[0].disk.clone());
+    let node = bench.hosts[0].node.inspect(0);
+    let (mut survey, mut turns) = (node.survey_for(&Taint::default()).unwrap(), 0);
+    while !survey.is_over() {
+        (survey, turns) = (node.survey(survey), turns + 1);
+    }
+    assert!(turns >= 4, "{turns} turns");
+    let mut taint = Arc::new(survey.into_taint());
+    assert!(node.survey_for(&taint).is_none());
+    let surveyed = time_of(|| taint = node.outdates(&taint).unwrap().trace().into());
+    let at_once = time_of(|| _ = node.taint());
+    assert!(2 * surveyed < at_once, "{surveyed} ns against {at_once}");
+    let counts = |taint: &Taint| {
+        taint.count([1, 2, 1].into_iter().zip(ids.clone()).map(|(n, id)| (id, 0..n)))
+    };
+    assert_eq!(counts(&taint), counts(node.taint()));
+    assert_eq!((counts(&taint).replaced, counts(&taint).outdated), (1, 3));
 }
 
 #[test]

@@ -21,9 +21,18 @@ pub(super) struct Outdating {
     /// Revisions that were made apart have given their names several versions.
     pub forked: RangeSet<TaskId>,
     pub outdated: RangeMap<TaskId, Outdated>,
+    /// The filed plans have been [surveyed](super::Survey), or traced.
+    pub has_begun: bool,
     /// Those that it covers, and the same by their inputs.
     plans: BTreeSet<PlanId>,
     readers: Prefixes,
+}
+
+impl Outdating {
+    pub fn cover(&mut self, id: PlanId, plan: &Plan) {
+        self.plans.insert(id);
+        self.readers.insert(plan.inputs_outline(), id);
+    }
 }
 
 /// What has to be traced for plans that have come.
@@ -148,10 +157,10 @@ impl NewPlans {
     }
 
     pub fn trace(&self, earlier: &Outdating) -> Outdating {
-        let mut traced = earlier.clone();
+        let mut traced = Outdating { has_begun: true, ..earlier.clone() };
         traced.plans.extend(&self.new);
         for (&id, plan) in self.plans.iter().filter(|it| self.new.contains(it.0)) {
-            traced.readers.insert(plan.inputs_outline(), id);
+            traced.cover(id, plan);
         }
         if !self.touched.is_empty() {
             let kin = Kinship::of(&self.plans);
