@@ -42,8 +42,37 @@ Seed 1 has 60 rovers and was the first look. Seed 9103 has 20, to spare a busy m
 The roofline of `tactical` 9103 is 7,816 with no node unsure and 5,350 with all, so Corvid has 89% and 84% of it. A survey of stand-ins has the same step hash as before.
 
 C and D gain no tasks, and cost up to 1%. They are for the waits: a task of a minute is accepted within 135 s, and the cut-off rover reads its result after
-its lease of three hours. D adds third runs for 1.5 to 3% of the tasks, since the holder has often made the second. Third runs stay far above the 0.2% that was hoped for.
-We did not trace the rest. A task that a cut-off holder and its heir both take has up to four runs, which may be most of them.
+its lease of three hours. D adds third runs for 1.5 to 3% of the tasks, since the holder has often made the second.
+
+## Where the third runs came from
+
+A second tester, also a model, sorted the tasks of `reference` 9103 by the nodes of their runs. It found two causes of needless runs.
+
+- **E.** A maker whose result was unsaved counted as the task's debtor, and so claimed the task back as soon as the lease was over, from a neighbour that was in touch. It now waits for the holder.
+- **F.** D had every cut-off rover repeat its results, though the holder had mostly done so. With no reader on its side, a rover now does that only when it has no other work.
+
+| | On time | Three runs | Four or more | `tactical` 9104: on time, three runs |
+| --- | --: | --: | --: | --- |
+| Before | 11,230 | 456 | 595 | 4,222; 250 |
+| E alone | 11,273 | 342 | 598 | |
+| F alone | 11,284 | 247 | 593 | |
+| **Both** | **11,330** | **74** | 605 | 4,271; 112 |
+| E, and no D at all | 11,301 | 35 | 595 | |
+
+Nearly all that have four runs were done on both sides of a long cut, twice on each. That is the price of claiming from a silent holder: with sure nodes, 282 tasks of this sol run more than once.
+
+## Two hosts that disagree
+
+Each node had one say, so one disturbed run failed a task that only two nodes may run. A node whose one result is unsure now runs it once more, if no further host is expected.
+Two nodes must still agree. On six real nodes under cuts and kills, three of them unsure and cutting a fifth of their runs, 27 of 160 tasks failed before.
+With this and [the sole host by every fleet file](../bugs/old-fleet-file-lets-one-node-outvote.md), 1 failed, and 4 on another seed. No read gave a cut output.
+
+## Open: first runs up to a short deadline
+
+Three unsure slots get 24 tasks of 5 s, due in a minute. 18 would fit, the outlook says 17, and 12 are on time. In the last 20 s the nodes make only first runs.
+Handing second runs to busy peers at once, the least loaded first, left that at 12, and changed neither survey above by 0.1%. So it was dropped.
+A guess that we did not test: the market expects no votes in time by then, and so values all lanes alike.
+`busy_nodes_finish_tasks_instead_of_running_each_once` in crates/sim/tests/sim/second_runs.rs is expected to fail.
 
 ## The design that lost: confirm on the same node
 

@@ -153,3 +153,52 @@ fn runs_that_differ_fail_at_the_deadline_if_the_only_other_host_is_too_full() ->
     assert_eq!(stage(&world), Stage::Failed);
     Ok(())
 }
+
+#[test]
+fn a_maker_leaves_the_second_run_to_a_neighbour_though_its_own_result_is_unsaved() -> Outcome {
+    let long = block("long", "deadline = '8h'\nnodes = ['rover-2']").replace("script", "work");
+    let task = block("t", "deadline = '8h'\ninputs = ['raw']\nnodes = ['rover-1', 'rover-2']");
+    let plan = task.replace("1 kB", "50 GB") + &long.replace("'1m'", "'2h'").replace("-1", "-2");
+    let mut world = fleet(ALL, &plan);
+    world.run_for(10 * MINUTE)?;
+    let [maker, neighbour] = world.ids(["rover-1", "rover-2"]);
+    world.put_now(maker, "raw", 1_000).unwrap();
+    world.run_for(100 * MINUTE)?;
+    let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let cell = world.node(maker).unwrap().ledger().task(task).unwrap();
+    assert!(!world.audit().was_saved("t"));
+    assert_eq!((cell.holder(), cell.runs.len()), (Some(neighbour), 1));
+    Ok(())
+}
+
+#[test]
+fn a_busy_rover_that_is_cut_off_repeats_only_what_is_for_a_reader_on_its_side() -> Outcome {
+    for (keys, runs) in [("deliver = ['rover-1']", 2), ("", 1)] {
+        let task =
+            block("t", &format!("deadline = '1 sol'\ninputs = ['raw']\npriority = 9\n{keys}"));
+        let rest = block("rest/{1..300}", "deadline = '1 sol'\ninputs = ['later']");
+        let mut world = fleet(ALL, &(task + &rest));
+        let [rover] = world.ids(["rover-1"]);
+        world.run_for(MINUTE)?;
+        world.put_now(rover, "raw", 1_000).unwrap();
+        let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+        let cell = |it: &Simulation| it.node(rover).unwrap().ledger().task(task).unwrap().clone();
+        assert!(world.wait_for(HOUR, |it| cell(it).holder() != Some(rover))?);
+        world.run_for(10 * SECOND)?;
+        isolate(&mut world, "rover-1");
+        world.put_now(rover, "later", 1_000).unwrap();
+        world.run_for(6 * HOUR)?;
+        assert_eq!(cell(&world).runs.len(), runs, "{keys}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "of the 18 that fit")]
+fn busy_nodes_finish_tasks_instead_of_running_each_once() {
+    let plan = block("t/{1..24}", "deadline = '62s'").replace("'1m'", "'5s'");
+    let mut world = fleet(ALL, &plan.replace("near = 'rover-1'", ""));
+    world.run_for(10 * MINUTE).unwrap();
+    let on_time = world.stop().on_time;
+    assert!(on_time >= 15, "{on_time} of the 18 that fit");
+}

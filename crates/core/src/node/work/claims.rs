@@ -297,9 +297,12 @@ impl WorkMut<'_> {
     }
 
     /// The node that the task waits for: one that ran it and has not saved the result, or else the
-    /// token's holder.
+    /// token's holder. A node whose own result awaits a second run waits for the holder to make that.
     fn debtor(&self, cell: &TaskCell) -> Option<NodeId> {
         let holder = cell.holder()?;
+        if cell.may_repeat_on(self.cx.me, false) {
+            return Some(holder);
+        }
         let unsaved = cell.results().filter(|run| !run.marks.has(Marks::SAVED));
         Some(
             unsaved
