@@ -8,13 +8,13 @@
 
 **First fix.** Only the run's node and the plan's minters set it. Their files can be old too, and no node can tell a later file that has not reached it from none.
 
-**Fix.** Only facts that cannot be outdated make a sole host: the plan's own `nodes`, less the retired. Whatever else rules out a second host now fails the task,
-which takes a majority of its witnesses and gives no wrong bytes.
+**Second fix.** Only the plan's own `nodes`, less the retired, made a sole host. One disturbed run then failed every task that only its kind tied to one unsure node.
 
-**Argued, and not built.** Each witness could hold the mark against its own file. A majority with an old file would still accept, the node's own feed would still
-announce the result, and taking the mark back needs a bit that a result's marks do not have.
+**Fix.** The plan's `nodes` still do at once. Otherwise each node that knows of the mismatch, and whose own file allows no second host, says so in the task's cell.
+The run is marked once every node that is left has. Files only move forward, so when the first of them spoke, no file in the fleet allowed a second host.
+The word is a `SeeDeadEnd` vote under `TermId::NONE`, which counts in no term and needs no new format. If a node stays away until the deadline, the task fails.
 
-**Tests.** `a_bystander_with_an_old_fleet_file_lets_no_node_settle_its_own_runs`, `nor_does_an_old_fleet_file_on_the_node_itself` and
-`and_at_once_if_their_kind_allows_no_other`, in crates/core/tests/nodes/unsure.rs.
+**Argued, and not built.** A majority of the witnesses can have an old file. A digest of the file in each profile would not do either, since news that a node is up can outrun its profile.
 
-**Cost.** If only its kind keeps a task to one node, and that node's runs are unsure, one disturbed run fails it. `redo` runs it afresh. Naming the node in the plan avoids that.
+**Tests.** `a_bystander_with_an_old_fleet_file_lets_no_node_settle_its_own_runs`, `nor_does_an_old_fleet_file_on_the_node_itself`,
+`a_node_settles_its_own_runs_if_every_fleet_file_allows_no_other` and the two after it, in crates/core/tests/nodes/unsure.rs.

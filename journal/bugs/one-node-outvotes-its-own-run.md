@@ -5,7 +5,7 @@ So a whole run lost if two others on its node were cut at the same byte, though 
 
 **First attempt.** Requiring two nodes of every task. One that only one node can run then failed for good after a single disturbed run, so that was undone.
 
-**Fix.** A flagged task needs two nodes, unless a run has the mark `SOLE_HOST`. That is set when [the plan names no other host](old-fleet-file-lets-one-node-outvote.md).
+**Fix.** A flagged task needs two nodes, unless a run has the mark `SOLE_HOST`. That is set when [the plan, or every fleet file, allows no other host](old-fleet-file-lets-one-node-outvote.md).
 
 **What no rule can do.** With one host, the runs A, B, B look the same whichever bytes are whole. Such a task either rests on that node or fails. It is flagged.
 

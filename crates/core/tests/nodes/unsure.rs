@@ -319,7 +319,33 @@ fn runs_that_differ_fail_at_the_deadline_if_no_other_node_has_the_program() {
 }
 
 #[test]
-fn and_at_once_if_their_kind_allows_no_other() {
+fn two_hosts_whose_runs_differ_run_again_until_they_agree() {
+    for cuts in [[true, false], [false, true]] {
+        let (mut bench, task) = waiting(Some(vec![NodeId(4), NodeId(5)]));
+        bench.put(5, "raw/go", "go");
+        for (is_cut, node) in cuts.into_iter().zip([5, 4]) {
+            assert_eq!(run(&mut bench, is_cut), node);
+            bench.drain();
+        }
+        bench.slow_jobs = false;
+        assert!(is_accepted_whole(&mut bench, task), "{cuts:?}");
+    }
+}
+
+#[test]
+fn but_each_does_so_only_once() {
+    let (mut bench, task) = waiting(Some(vec![NodeId(4), NodeId(5)]));
+    bench.put(5, "raw/go", "go");
+    for _ in 0..4 {
+        run(&mut bench, true);
+        bench.drain();
+    }
+    assert!(bench.run_until(|it| stage(it, task) == Stage::Failed));
+    assert_eq!(bench.runs.len(), 4);
+}
+
+/// As [`waiting`], but every node's fleet file keeps the kind to node 5.
+fn tied_by_its_kind() -> (Bench, TaskId) {
     let (mut bench, task) = waiting(None);
     for node in 0..NODES {
         let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
@@ -327,11 +353,43 @@ fn and_at_once_if_their_kind_allows_no_other() {
         bench.restart(node, bench.hosts[node].disk.clone());
     }
     bench.link_all();
+    (bench, task)
+}
+
+#[test]
+fn a_node_settles_its_own_runs_if_every_fleet_file_allows_no_other() {
+    let (mut bench, task) = tied_by_its_kind();
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+    assert!(bench.runs.len() == 3 && bench.now < HOUR);
+}
+
+#[test]
+fn but_the_task_fails_at_its_deadline_if_one_node_has_yet_to_say_so() {
+    let (mut bench, task) = tied_by_its_kind();
+    (0..NODES).for_each(|node| bench.cut(node, 4));
     bench.put(5, "raw/go", "go");
     run(&mut bench, true);
     bench.slow_jobs = false;
     assert!(bench.run_until(|it| stage(it, task) == Stage::Failed));
-    assert!(bench.runs.len() == 2 && bench.now < HOUR);
+    assert!(bench.runs.len() == 2 && bench.now > HOUR);
+}
+
+#[test]
+fn one_absent_node_with_a_later_fleet_file_is_enough_to_keep_a_node_from_settling() {
+    let (mut bench, task) = tied_by_its_kind();
+    Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().needs.nodes = None;
+    bench.restart(4, bench.hosts[4].disk.clone());
+    (0..NODES).for_each(|node| bench.cut(node, 4));
+    bench.put(5, "raw/go", "go");
+    assert_eq!([false, true].map(|is_cut| run(&mut bench, is_cut)), [5; 2]);
+    let until = bench.now + 20 * MINUTE;
+    bench.run_until(|it| it.now > until);
+    bench.link_all();
+    assert!(!bench.run_until(|it| !it.hosts[5].jobs.is_empty()), "it makes a third run");
+    assert!(!bench.accepted.get(&task).is_some_and(|it| it.wrong));
 }
 
 #[test]

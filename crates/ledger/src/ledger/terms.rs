@@ -34,6 +34,8 @@ impl TermId {
     /// Up to disk format 1.3 a vote held a count of starts in this place. Terms are numbered above
     /// any such count, so stored votes read as those of a term that is over.
     const FIRST: u32 = 1 << 20;
+    /// Below every term. A word that has it says only that the node knows of no second host.
+    pub const NONE: Self = Self { number: 0, proposer: [0; 6] };
     /// No term has this id. A vote that has it is a [decision](super::voting), and outlasts all terms.
     pub const DECIDED: Self = Self { number: u32::MAX, proposer: [u8::MAX; 6] };
 }

@@ -1,7 +1,8 @@
 //! Tasks whose runs differ, and that no other node can run to be their *arbiter*.
 //!
-//! A node may settle that by itself only if the plan names no other host. What else rules a host
-//! out, a fleet file or the lack of a program, may be outdated here, so the task then fails.
+//! A node may settle that by itself if the plan names no other host. Any one fleet file may be
+//! outdated, so files rule the others out only once every node has said so of its own, knowing of
+//! the mismatch. A program or room may yet come, so their lack only fails the task at its deadline.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,20 +15,27 @@ use crate::node::plans::{Known, due};
 
 impl AcceptanceMut<'_> {
     pub(super) fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let mut marks = Vec::new();
+        let (me, mut facts) = (self.cx.me, Vec::new());
+        let is_left = |node: &NodeId| !self.cx.is_retired(*node);
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let Some(run) = cell.run_without_arbiter() else { continue };
             let Some(known) = self.plans.get(&plan) else { return };
+            let has_said = |node| cell.votes.contains(&cell.word_of_one_host(node));
             for (tasks, block) in known.plan.by_block(tasks) {
-                let left =
-                    block.demand(&self.cx.fleet).named().filter(|&it| !self.cx.is_retired(it));
-                if left.eq([run.start.node]) {
-                    marks.push((tasks, run));
+                let (demand, maker) = (block.demand(&self.cx.fleet), [run.start.node]);
+                let is_alone = !cell.is_given_up() && self.cx.hosts(demand).eq(maker);
+                if demand.named().filter(is_left).eq(maker)
+                    || is_alone && self.cx.fleet.ids().filter(is_left).all(has_said)
+                {
+                    facts.push((tasks, TaskCell::run(run, 0, Marks::SOLE_HOST)));
+                } else if is_alone && !has_said(me) && !cell.has_word_of(me) {
+                    let votes = [cell.word_of_one_host(me)].into();
+                    facts.push((tasks, TaskCell { votes, ..TaskCell::default() }));
                 }
             }
         }
-        for (tasks, run) in marks {
-            self.cx.ledger.add_to_tasks(plan, tasks, TaskCell::run(run, 0, Marks::SOLE_HOST));
+        for (tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
         }
     }
 

@@ -248,14 +248,15 @@ impl Chances {
         let mut runners = self.fleet.ids().filter(|&id| self.fleet.node(id).slots > 0).peekable();
         // A fleet with no slots at all is waiting for more nodes.
         runners.peek()?;
-        // The run of the only host that its plan names will be marked so.
+        // The run of its only host will be marked so, unless the deadline comes first.
         let is_sole =
-            |run: &RunId| demand.is_none_or(|it| it.named().filter(is_left).eq([run.start.node]));
+            |run: &RunId| demand.is_none_or(|it| it.hosts().filter(is_left).eq([run.start.node]));
         let sole = cell.run_without_arbiter().filter(is_sole);
         let mark = sole.map(|run| TaskCell::run(run, 0, Marks::SOLE_HOST));
         let marked = after(cell, mark);
         let may_settle = |node| {
             !cell.has_had_say(node, verify)
+                || cell.may_try_again_on(node)
                 || marked.as_ref().is_some_and(|it| {
                     it.may_repeat_on(node, verify)
                         || it.results().any(|run| it.suffices(run, verify))

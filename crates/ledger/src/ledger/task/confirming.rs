@@ -118,6 +118,13 @@ impl TaskCell {
             && self.lacks_result(verify)
     }
 
+    /// Whether this node's one result is unsure and differs from another node's, which its next may equal.
+    pub fn may_try_again_on(&self, node: NodeId) -> bool {
+        let (own, others): (SmallVec<[&Run; 2]>, SmallVec<[&Run; 2]>) =
+            self.results().partition(|run| run.id.start.node == node);
+        self.flagged() && !others.is_empty() && matches!(own[..], [run] if run.id.is_unsure())
+    }
+
     /// Whether a result of this node's is in the way of another run there.
     pub fn has_had_say(&self, node: NodeId, verify: bool) -> bool {
         self.results().any(|run| run.id.start.node == node) && !self.may_repeat_on(node, verify)

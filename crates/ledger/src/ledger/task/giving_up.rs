@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cause, Orders, Run, TaskCell, Vote};
 use crate::ids::{NodeId, RunId, StartId};
 use crate::ledger::findings::Finding;
-use crate::ledger::terms::Term;
+use crate::ledger::terms::{Term, TermId};
 use crate::ledger::voting::Voter;
 use crate::time::{Millis, SECOND};
 
@@ -134,7 +134,14 @@ impl TaskCell {
 
     /// Whether this node has said, in any term, that it sees a dead end or gives up.
     pub fn has_word_of(&self, node: NodeId) -> bool {
-        self.votes.iter().any(|vote| vote.voter == node && !is_result(&vote.run))
+        let mut words = self.votes.iter().filter(|vote| vote.term != TermId::NONE);
+        words.any(|vote| vote.voter == node && !is_result(&vote.run))
+    }
+
+    /// A node's word that its fleet file allows the task no second host. It counts in no term.
+    pub fn word_of_one_host(&self, node: NodeId) -> Vote {
+        let run = Motion::SeeDeadEnd(self.round().number()).into();
+        Vote { voter: node, run, term: TermId::NONE }
     }
 
     /// That word from a node without a seat, if it has yet to give it.

@@ -22,7 +22,7 @@ impl Marks {
     pub const DELETED: Self = Self(1 << 4);
     /// It was gathered without an input that exists.
     pub const SHORT: Self = Self(1 << 5);
-    /// Its task is flagged, and its plan lets no other node run that.
+    /// Its task is flagged, and its plan, or every fleet file, lets no other node run that.
     pub const SOLE_HOST: Self = Self(1 << 13);
 
     const FAILED: Self = Self(1 << 6);

@@ -17,7 +17,7 @@ const MOST_HOPS: u32 = 16;
 
 impl WorkMut<'_> {
     /// Whether a node has had its turn at a task. Once all that can run it have, its remaining
-    /// attempts are for those that failed.
+    /// attempts are for those that failed, and an unsure run that differs is made again.
     pub(in crate::node::work) fn has_had_turn(
         &self,
         node: NodeId,
@@ -25,7 +25,10 @@ impl WorkMut<'_> {
         cell: &TaskCell,
     ) -> bool {
         let has_failed = cell.failures().any(|run| run.id.start.node == node);
-        cell.has_had_say(node, block.verify) || has_failed && self.awaits_another_host(block, cell)
+        match cell.has_had_say(node, block.verify) {
+            true => !cell.may_try_again_on(node) || self.awaits_another_host(block, cell),
+            false => has_failed && self.awaits_another_host(block, cell),
+        }
     }
 
     /// Whether a host that has not tried the task is likely to. Only the token of a choosy task is
