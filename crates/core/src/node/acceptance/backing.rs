@@ -4,9 +4,9 @@
 //! own can never have. Any two majorities share a member, so only one plan gets a first acceptance.
 //!
 //! A new term keeps to the plan that had votes before it. If several had, they *contend*: an absent node
-//! may have accepted any of them. The greatest is backed once it is known that no other was accepted.
-//! The members of the [`ended`] terms can often tell. Otherwise [sweeps](crate::sync::sweeps) do: a node
-//! that has signed knows the new term, and counts the old votes no more.
+//! may have accepted any of them. The one with most voters is backed once it is known that no other was
+//! accepted. The members of the [`ended`] terms can often tell. Otherwise [sweeps](crate::sync::sweeps) do:
+//! a node that has signed knows the new term, and counts the old votes no more.
 
 mod ended;
 
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::ended::Ended;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::task::{TaskCell, Vote, is_result};
-use crate::ledger::terms::{PanelId, Term};
+use crate::ledger::terms::{PanelId, Term, TermId};
 use crate::node::access::AcceptanceMut;
 use crate::sync::is_scoped;
 use crate::sync::sweeps::Ticket;
@@ -61,15 +61,18 @@ impl AcceptanceMut<'_> {
                 Backing::Nothing
             };
         }
-        let sides = |since| {
-            let counts =
-                |cell: &TaskCell, vote: &Vote| Some(vote.term) >= since && cell.binds(vote.run);
+        let sides = |counts: &dyn Fn(TermId) -> bool| {
+            let counts = |cell: &TaskCell, vote: &Vote| counts(vote.term) && cell.binds(vote.run);
             Vec::from_iter(self.plans.rivals(plan).chain([plan]).map(|id| self.side(id, counts)))
         };
-        // Older votes carried nothing, and only guide the first of this term.
-        let current =
-            Some(sides(Some(term.id))).filter(|all| all.iter().any(|it| !it.1.is_empty()));
-        let sides = current.unwrap_or_else(|| sides(None));
+        // A vote of a forgotten higher term can have replaced this start's own.
+        if sides(&|it| it > term.id).iter().any(|it| it.0 != plan && it.1.contains(&self.cx.me)) {
+            return Backing::Count;
+        }
+        // Votes of other terms only guide the first of this one. Those of a later term can come before it does.
+        let current = sides(&|it| it == term.id);
+        let is_first = current.iter().all(|it| it.1.is_empty());
+        let sides = if is_first { sides(&|_| true) } else { current };
         if may_back(self.cx.me, plan, &sides, term) { Backing::Vote } else { Backing::Count }
     }
 
@@ -106,15 +109,19 @@ impl AcceptanceMut<'_> {
         all().filter(|&id| best.is_some() && claim(id) == best).collect()
     }
 
-    /// It depends on nothing but the contenders, so members agree on it however each came to know.
+    /// After the sweeps every member knows the same votes, and later ones only add to the winner's. If
+    /// retired nodes have accepted a plan, it is likeliest that one. Before the sweeps members may know
+    /// different votes, so only the greatest id can win, and only while it leads.
     fn winner(&self, contenders: &BTreeSet<PlanId>) -> Option<PlanId> {
         let Contests { tickets, ended } = &self.acceptance.contests;
-        let &greatest = contenders.last()?;
-        let ended = ended.get(&self.panel_of(greatest));
+        let rank = |&id: &PlanId| (self.side(id, |_, _| true).1.len(), id);
+        let leader = contenders.iter().copied().max_by_key(rank)?;
+        let ended = ended.get(&self.panel_of(leader));
         let is_out = |&plan: &PlanId| ended.is_some_and(|it| it.rules_out(plan));
         let is_swept =
             tickets.get(contenders).is_some_and(|&it| self.cx.sync.sweeps.has_passed(it));
-        (is_swept || contenders.range(..greatest).all(is_out)).then_some(greatest)
+        let is_early = contenders.last() == Some(&leader) && contenders.range(..leader).all(is_out);
+        (is_swept || is_early).then_some(leader)
     }
 
     fn panel_of(&self, plan: PlanId) -> PanelId {
@@ -169,7 +176,6 @@ fn may_back(me: NodeId, plan: PlanId, sides: &[Side], term: &Term) -> bool {
 mod tests {
     use super::*;
     use crate::ids::StartId;
-    use crate::ledger::terms::TermId;
 
     /// Every order of votes, each cast with any part of the others' votes unheard.
     #[test]

@@ -1,5 +1,7 @@
 //! Two nodes that cannot talk make plans of one repeat or file, with different versions of its program.
 
+mod across_terms;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -195,7 +197,7 @@ fn submitted_apart() -> (Bench, [PlanId; 2]) {
     submitted_apart_as(|version| file_of(version, &["map"]))
 }
 
-fn submitted_apart_as(file: fn(&str) -> PlanDef) -> (Bench, [PlanId; 2]) {
+fn submitted_apart_as(file: impl Fn(&str) -> PlanDef) -> (Bench, [PlanId; 2]) {
     let mut bench = in_a_rollout();
     (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
     for (a, b) in Vec::from_iter(bench.lanes.keys().copied()) {

@@ -1,0 +1,126 @@
+//! Votes on rivals while terms change, contacts break off and nodes are retired.
+
+use super::*;
+
+/// Node 0 has the plan with the lesser id, and node 1 the other.
+fn submitted_in_order() -> (Bench, [PlanId; 2]) {
+    let submit = |it| submitted_apart_as(|version| file_of(version, &[&format!("map{it}")]));
+    (0..).map(submit).find(|(_, plans)| plans.is_sorted()).unwrap()
+}
+
+/// A decision that one node has made alone can be lost with its disk, and does not count.
+fn accepted_among(bench: &Bench, plans: &[PlanId]) -> Vec<PlanId> {
+    let is_accepted = |&plan: &PlanId| {
+        let task = TaskId { plan, index: 0 };
+        bench.hosts.iter().any(|it| it.node.ledger().task(task).is_some_and(|cell| cell.closed))
+    };
+    plans.iter().copied().filter(is_accepted).collect()
+}
+
+/// The greater plan can still have the votes of nodes 1, 3 and 4 in the old term.
+#[test]
+fn votes_that_come_before_their_term_free_no_member_of_the_old_one() {
+    let (mut bench, plans) = submitted_in_order();
+    regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    regroup(&mut bench, &[&[0, 5]]);
+    regroup(&mut bench, &[&[3, 5]]);
+    let old = bench.hosts[1].node.ledger().terms_of(plans[1]).unwrap().highest().unwrap().id;
+    let voted_in = |bench: &Bench, node: usize| {
+        let cell = bench.hosts[node].node.ledger().task(TaskId { plan: plans[0], index: 0 })?;
+        cell.votes.iter().find(|it| it.voter.index() == node).map(|it| it.term)
+    };
+    assert!(voted_in(&bench, 3) > Some(old));
+    regroup(&mut bench, &[&[1, 2]]);
+    bench.link(1, 3);
+    while bench.deliver(3, 1) | bench.deliver(1, 3) {
+        assert_ne!(voted_in(&bench, 1), Some(old), "it has voted for both in one term");
+    }
+}
+
+/// Each plan gets two votes. The fifth witness carries the lesser, and is retired with the only other node that knows it.
+fn retire_with_the_fifth(node: usize) -> (Vec<PlanId>, PlanId) {
+    let (mut bench, plans) = submitted_in_order();
+    regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    regroup(&mut bench, &[&[node, 4]]);
+    assert_eq!(accepted_among(&bench, &plans), [plans[0]]);
+    for node in [node, 4] {
+        bench.command(1, Command::Retire(NodeId(node as u16))).unwrap();
+    }
+    (0..32).for_each(|_| regroup(&mut bench, &[&[2 - node, 1, 3, 5]]));
+    (accepted_among(&bench, &plans), plans[0])
+}
+
+#[test]
+fn the_plan_with_most_voters_goes_on_if_all_that_know_it_accepted_are_retired() {
+    let (accepted, lesser) = retire_with_the_fifth(2);
+    assert_eq!(accepted, [lesser]);
+}
+
+/// Without its home, the lesser plan gets no further vote.
+#[test]
+#[should_panic(expected = "both are accepted")]
+fn known_issue_so_does_one_that_only_ties() {
+    let (accepted, lesser) = retire_with_the_fifth(0);
+    assert_eq!(accepted, [lesser], "both are accepted");
+}
+
+/// Joins random pairs, and lets a few messages through.
+fn meet_briefly(bench: &mut Bench, rng: &mut StdRng) {
+    for (a, b) in Vec::from_iter(bench.lanes.keys().copied()) {
+        bench.cut(a, b);
+    }
+    bench.wait(rng.random_range(0..200) * MINUTE);
+    for _ in 0..rng.random_range(1..9) {
+        bench.link(rng.random_range(0..NODES), rng.random_range(0..NODES));
+    }
+    let lanes = Vec::from_iter(bench.lanes.keys().copied());
+    for _ in (0..rng.random_range(0..150)).filter(|_| !lanes.is_empty()) {
+        let (from, to) = lanes[rng.random_range(0..lanes.len())];
+        if !bench.deliver(from, to) {
+            bench.transfer(from, to);
+            bench.wait(500);
+        }
+    }
+}
+
+/// With restarts, and one restore.
+#[test]
+fn no_broken_contact_lets_two_of_three_rivals_be_accepted() {
+    const VERSIONS: [&str; NODES] = ["", "2", "", "2", "3", ""];
+    let restart = |bench: &mut Bench, node: usize, backup: Option<_>| {
+        let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
+        kind.version = VERSIONS[node].into();
+        bench.restart(node, backup.unwrap_or_else(|| bench.hosts[node].disk.clone()));
+    };
+    for seed in 254..262 {
+        let (mut bench, mut rng) = (in_a_rollout(), StdRng::seed_from_u64(seed));
+        restart(&mut bench, 4, None);
+        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+        regroup(&mut bench, &[]);
+        let file = |node: usize| file_of(VERSIONS[node], &[&format!("map{seed}")]);
+        let homes = [0, 1, 4].into_iter().take(2 + seed as usize % 2);
+        let plans = Vec::from_iter(homes.map(|node| bench.submit(node, &file(node))));
+        let victim = rng.random_range(0..NODES);
+        let mut backup = Some(bench.hosts[victim].disk.clone());
+        let pairs: [&[&[usize]]; 3] =
+            [&[&[0, 2], &[1, 3], &[4, 5]], &[&[0, 5], &[1, 3]], &[&[0, 2], &[1, 5]]];
+        regroup(&mut bench, pairs[rng.random_range(0..3)]);
+        for _ in 0..14 {
+            let sides = [(); NODES].map(|()| rng.random_range(0..3u8).min(1 + seed as u8 / 2 % 2));
+            let groups = [0, 1, 2].map(|it| Vec::from_iter((0..NODES).filter(|&n| sides[n] == it)));
+            if rng.random_bool(0.4) {
+                let groups = groups.each_ref().map(Vec::as_slice);
+                (0..rng.random_range(1..14)).for_each(|_| regroup(&mut bench, &groups));
+            } else {
+                meet_briefly(&mut bench, &mut rng);
+            }
+            if rng.random_bool(0.15) {
+                restart(&mut bench, rng.random_range(0..NODES), None);
+            } else if rng.random_bool(0.1) && backup.is_some() {
+                restart(&mut bench, victim, backup.take());
+            }
+        }
+        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4, 5]]));
+        assert_eq!(accepted_among(&bench, &plans).len(), 1, "seed {seed}");
+    }
+}
