@@ -126,13 +126,17 @@ impl NamesMut<'_> {
         let refuse =
             |cause: String| Err(Refusal::Invalid(format!("cannot seal {prefix}: {cause}")));
         if let Some(names) = self.cx.ledger.seal(key).and_then(|seal| seal.names()) {
-            let listed = count_puts(&names);
-            return match count.filter(|&count| count > listed) {
-                Some(count) => {
-                    refuse(format!("it is sealed already, with {listed} of the {count}"))
+            if let Some(count) = count {
+                self.storage.wake_under(&prefix);
+                let (own, _) = self.raw_under(&prefix);
+                // The names of other nodes must not make up for one that the list leaves out.
+                let listed = count_puts(names.iter().filter(|&name| own.contains(&**name)));
+                if listed < count_puts(&own).min(count) || count_puts(&names) < count {
+                    return refuse(format!("it is sealed already, with {listed} of the {count}"));
                 }
-                None => Ok(Reply::Sealed(names)),
-            };
+                self.check_count(&prefix, &own, count)?;
+            }
+            return Ok(Reply::Sealed(names));
         }
         let makers = self.plans.makers_under([prefix.as_bytes()]);
         if let Some(task) = makers.iter().find_map(|id| self.plans[id].plan.output_under(&prefix)) {
@@ -147,16 +151,7 @@ impl NamesMut<'_> {
         }
         self.storage.wake_under(&prefix);
         let (own, others) = self.raw_under(&prefix);
-        let known = count_puts(&own);
-        if let Some(count) = count.filter(|&count| known > count) {
-            return refuse(format!("the count is {count}, but this node has taken {known} there"));
-        } else if let Some(count) = count.filter(|&count| known < count) {
-            let doubt = self
-                .doubt_of_own_names()
-                .unwrap_or_else(|| "put the rest again, or wait for a node that has them".into());
-            let cause = format!("this node knows of {known} of the {count} put on it; {doubt}");
-            return Err(Refusal::Incomplete { prefix, cause });
-        }
+        count.map_or(Ok(()), |count| self.check_count(&prefix, &own, count))?;
         // Copies of another node's data are no proof that it has no more.
         let put_here = !own.is_empty() || empty && others.is_empty();
         let names = own.union(&others).map(|name| name.to_string()).filter(|name| *name != list);
@@ -175,6 +170,27 @@ impl NamesMut<'_> {
         self.load_unlisted(key);
         self.cx.write(Write::Put(Record::Unlisted(key)));
         Ok(Reply::Sealed(names))
+    }
+
+    fn check_count(
+        &mut self,
+        prefix: &str,
+        own: &BTreeSet<Box<str>>,
+        count: usize,
+    ) -> Result<(), Refusal> {
+        let known = count_puts(own);
+        if known > count {
+            return Err(Refusal::Invalid(format!(
+                "cannot seal {prefix}: the count is {count}, but this node has taken {known} there"
+            )));
+        } else if known < count {
+            let doubt = self
+                .doubt_of_own_names()
+                .unwrap_or_else(|| "put the rest again, or wait for a node that has them".into());
+            let cause = format!("this node knows of {known} of the {count} put on it; {doubt}");
+            return Err(Refusal::Incomplete { prefix: prefix.into(), cause });
+        }
+        Ok(())
     }
 
     pub fn load_unlisted(&mut self, prefix: NameKey) {

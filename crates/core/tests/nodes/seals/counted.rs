@@ -1,5 +1,7 @@
 //! Seals by a client that knows how many frames it has put.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 fn seal_counted(bench: &mut Bench, prefix: &str, count: u32) -> Result<Reply, Refusal> {
@@ -76,4 +78,79 @@ fn a_short_seal_that_stands_is_not_confirmed() {
     let refusal = seal_counted(&mut bench, "raw/", 2).unwrap_err().to_string();
     assert!(refusal.contains("sealed already, with 1 of the 2"), "{refusal}");
     assert_eq!(seal_counted(&mut bench, "raw/", 1), sealed(&["raw/2"]));
+}
+
+#[test]
+fn nor_is_one_whose_list_is_long_enough_by_the_data_of_another_node() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.put(4, "raw/theirs", "theirs");
+    bench.command(4, Command::SealCounted { prefix: "raw/".into(), count: 1 }).unwrap();
+    bench.link_all();
+    rest(&mut bench);
+    let refusal = seal_counted(&mut bench, "raw/", 1).unwrap_err().to_string();
+    assert!(refusal.contains("sealed already, with 0 of the 1"), "{refusal}");
+}
+
+#[test]
+fn a_wrong_count_is_refused_though_the_prefix_is_sealed() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(4, "raw/theirs", "theirs");
+    bench.put(ROVER, "raw/1", "one");
+    bench.put(ROVER, "raw/2", "two");
+    rest(&mut bench);
+    let all = seal_counted(&mut bench, "raw/", 2);
+    assert!(seal_counted(&mut bench, "raw/", 1).is_err());
+    assert!(seal_counted(&mut bench, "raw/", 3).is_err());
+    assert_eq!(seal_counted(&mut bench, "raw/", 2), all);
+}
+
+/// A rover or lander goes through puts, repeats, releases and one loss at a time.
+#[test]
+fn a_true_count_is_met_in_the_end_and_never_by_a_short_list() {
+    let pass = |bench: &mut Bench, hours: u64| {
+        let end = bench.now + hours * HOUR;
+        bench.run_until(|it| it.now >= end);
+    };
+    for seed in 0..8 {
+        let (mut bench, mut rng) = (Bench::new(), StdRng::seed_from_u64(seed));
+        let me = if seed % 3 == 0 { 1 } else { ROVER };
+        let (mut own, mut backup) = (BTreeSet::new(), Disk::new());
+        for _ in 0..14 {
+            for (a, b) in Vec::from_iter(bench.lanes.keys().copied()) {
+                bench.cut(a, b);
+            }
+            for _ in 0..6 {
+                bench.link(rng.random_range(0..NODES), rng.random_range(0..NODES));
+            }
+            let name = format!("raw/{}", rng.random_range(0..6));
+            match rng.random_range(0..8) {
+                0..=2 => {
+                    bench.put(me, &name, &name);
+                    own.insert(name);
+                }
+                3 => bench.put(4, &name, &name),
+                4 | 5 => {
+                    _ = bench.command(0, Command::Release { prefixes: vec![], names: vec![name] })
+                }
+                6 => backup = bench.hosts[me].disk.clone(),
+                _ => {
+                    bench.link_all();
+                    pass(&mut bench, 8);
+                    bench.restart(me, backup.clone());
+                }
+            }
+            pass(&mut bench, 1);
+        }
+        let sealed = (0..5).find_map(|_| {
+            let count = own.len() as u32;
+            let outcome = bench.command(me, Command::SealCounted { prefix: "raw/".into(), count });
+            bench.link_all();
+            pass(&mut bench, 12);
+            outcome.ok()
+        });
+        let Some(Reply::Sealed(names)) = sealed else { panic!("seed {seed} is never sealed") };
+        assert!(own.iter().all(|it| names.contains(it)), "seed {seed}: {names:?}");
+    }
 }
