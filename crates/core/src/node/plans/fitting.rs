@@ -28,8 +28,8 @@ impl Known {
             (&self.header.homes, |it| cx.is_retired(it) || cx.suspects.is_gone(it));
         self.minters().any(|it| it == cx.me)
             || homes.contains(&cx.me) && (self.has_fitted || self.minters().all(is_gone))
-            // Nobody takes over an old plan.
-            || self.minters().chain(homes.iter().copied()).all(is_gone)
+            // Nobody takes over an old plan. But to a group that is cut off, all others look gone.
+            || self.minters().chain(homes.iter().copied()).all(|it| cx.is_retired(it))
             || self.minters().chain(homes.iter().copied()).any(|it| cell.has_word_of(it))
     }
 }

@@ -84,3 +84,23 @@ fn the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone() {
     pass_hours(&mut bench);
     assert_eq!(stages(&bench, id), [Stage::Failed]);
 }
+
+/// A group that is cut off takes its landers for gone, and takes no plan over.
+#[test]
+fn witnesses_that_are_cut_off_with_an_older_file_do_not_fail_the_task() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    pass_hours(&mut bench);
+    set_version(&mut bench, "2", false);
+    bench.restart(0, bench.hosts[0].disk.clone());
+    bench.link_all();
+    let task = BlockDef { kind_version: "2".into(), ..block("t", 1, &["go"], false) };
+    let id = bench.submit(0, &plan(2..6, vec![on(2, task)]));
+    (0..60).for_each(|_| pass_hours(&mut bench));
+    [0, 1].into_iter().for_each(|lander| isolate(&mut bench, lander));
+    (0..18).for_each(|_| pass_hours(&mut bench));
+    restart_all(&mut bench);
+    bench.link_all();
+    bench.put(2, "go", "go");
+    assert!(bench.run_until(|it| !it.finals.is_empty()), "{:?}", stages(&bench, id));
+}
