@@ -43,11 +43,7 @@ impl Auditor {
 
     /// Whether a release has ever left no copy of a pack with a dataset of this name.
     pub fn was_purged(&self, name: &str) -> bool {
-        self.packs_of(name).into_iter().any(|pack| self.was_pack_purged(pack))
-    }
-
-    pub fn was_pack_purged(&self, pack: PackId) -> bool {
-        self.holds.was_purged(pack)
+        self.packs_of(name).into_iter().any(|pack| self.holds.was_purged(pack))
     }
 
     /// Whether a release of the name was answered at or after that time, or has yet to be.

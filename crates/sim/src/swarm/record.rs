@@ -78,11 +78,9 @@ impl Record {
         // A node that may yet return is waited for, and raw data is deleted only from two landers.
         let is_left = |id| nodes.contains(&id) || audit.was_retired(id);
         let landers = nodes.iter().filter(|&&id| scenario.fleet.role(id) > Role::Rover);
-        if !scenario.fleet.ids().all(is_left) || landers.clone().count() < 2 {
+        if !scenario.fleet.ids().all(is_left) || landers.count() < 2 {
             return Ok(());
         }
-        // Relays only carry. So beside them a rover must keep what it has moved to a new pack.
-        let can_drain = landers.filter(|&&id| !scenario.fleet.is_relay(id)).count() >= 2;
         let mut held = self.touched.clone();
         held.extend(audit.standing_pins(world.now()).into_iter().map(|(.., name)| name.to_owned()));
         let derived = audit.derived_plans();
@@ -96,8 +94,7 @@ impl Record {
         };
         for &id in nodes {
             let packs = world.disk(id).good_packs();
-            let mut packs = packs.iter().filter(|it| can_drain || audit.was_pack_purged(it.id));
-            if let Some(pack) = packs.find(|pack| pack.items.iter().all(is_back)) {
+            if let Some(pack) = packs.iter().find(|pack| pack.items.iter().all(is_back)) {
                 let (name, node) = (&pack.items[0].name, &scenario.fleet.node(id).name);
                 return Err(format!(
                     "{name} was deleted on release, and is on {node} in {}",
