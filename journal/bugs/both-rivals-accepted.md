@@ -8,7 +8,7 @@ cancelled the other plan for good, so the remaining tasks never ran.
 
 **Fix.** If a term's base has votes for several rivals, no node backs or counts any of them until one is known to be accepted, or until two
 [sweeps](../decisions/sweeps.md) have passed. Every node then knows the new term, so the old votes can carry nothing more, and any acceptance has been heard of.
-The plan with the greatest id goes on. Within a term, only that term's votes decide who gives way.
+The plan with most voters goes on. Within a term, only that term's votes decide who gives way.
 
 An earlier fix stays, for fleets in which both are accepted already: the plan with the greatest id then goes on.
 
@@ -16,9 +16,14 @@ An earlier fix stays, for fleets in which both are accepted already: the plan wi
 
 **Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not retired. A witness that restarts begins its two sweeps again. `why` does not name this wait.
 
-**What it leaves.** Argued, and not run: the only node that knows of an acceptance may lose its disk, or be retired, before the sweeps. The other plan can then win, if it has the greater id.
+**What it leaves.** Both nodes that know of an acceptance may be retired before the sweeps, and live. The other plan then wins if it has more known voters, or as many and the greater id.
+`known_issue_so_does_one_that_only_ties` shows it. Counting voters is the attempt: it spared 8 of the 30 scripted histories in which the greatest id gave two accepted plans.
 The nodes that remain cannot tell this from a history in which neither was accepted, as in [K9](k9-split-votes.md), so the only other choice is to accept neither for good.
 
 **A later hole.** A witness that heard of both plans in one contact took up one before the other, and in that moment voted for it as if it had no rival. Read: it could have counted votes too.
 It now backs no plan while the base has votes for another of the same name that it has yet to take up.
 A trace of `a_witness_that_returns_with_an_old_disk_does_not_free_the_others` showed the vote, and that test now forbids it.
+
+**Votes that come before their term.** A tester that is a model broke contacts off after random messages, and got two plans accepted in 1 of 800 seeds, without any loss. The rule at fault is also in 0.6.0 (read).
+A member of the old term had votes of the next one, but not yet that term. It took them for a majority of its own term, gave its plan up for lost, and voted for the other too. A fifth witness could still carry the first.
+Only votes of the member's own term now count there. The tests are in crates/core/tests/nodes/standing/rivals/across_terms.rs, and two of them failed before.

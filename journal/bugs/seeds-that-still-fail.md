@@ -74,7 +74,8 @@ Seed 3077100054 shows the same at d5aee4c0: all nine runs of a task are recorded
 `check_purged` goes by names. It objects if one pack with a name was deleted everywhere, and another pack with that name stays.
 
 - **3002900103.** After rot, rover-2 moved a sound dataset into a new pack. The old pack was deleted, and the new one rests on lander-1 and rovers (seen). Released raw data goes only once no rover is its keeper.
-  The fleet has one lander, but the check counts its relay as a second (read). Where relays make up the two, the check now objects only to a pack that was itself deleted everywhere.
+  The fleet has one lander, but the check counts its relay as a second (read). One attempt had it object, in such fleets, only to a pack that was itself deleted everywhere.
+  A second model undid that, since any node that wrongly brought released data back in a new pack would pass. A stricter excuse would have to know why the pack was made. The seed has since shifted, and passes.
 - **2001203414.** Lander-2 took a pin at 21,639 s, met rover-2, and was rolled back to before the pin. Five seconds after meeting rover-2 again, it moved the dataset into a new pack (seen).
   So the pin had come back, while the audit counts no pin whose node has lost its disk (read). Taking any pin that every node knows as a hold passes the seed, but a second model rejected that, since a pin that wrongly outlived its unpin would pass too. The check is unchanged.
 
@@ -116,7 +117,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | 1000750159 | A default panel never gets a term | The product | Fixed |
 | 2301980049 | A task stays `failing` | The product | Fixed |
 | 2301980115 | An input waits for a link that has ended | The product | Open |
-| 3002750095 | Released data stays on rovers | The check | Replaced, as for 3002900103 |
+| 3002750095 | Released data stays on rovers | The check, or a needless move | Open, as 3002900103 is |
 | 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | Open |
 | 3002751057 | No term opens in a calm of 12 hours | The product | [Open](dead-writer-delays-a-term.md#open-a-wrong-clock-has-the-same-effect) |
 | 3002751096 | Saved results wait for a term | [A stated limit](#witnesses-restart-faster-than-letters-travel) | Open |
@@ -130,12 +131,13 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 - **1000750159.** Seen: the only lander is destroyed after 21 minutes, and a calm of 21 hours follows. Only landers opened a default panel's first term ahead of its first plan, so the panel had none when a second witness was destroyed.
   Its rovers now do, once its landers are retired, overdue or silent. `rovers_open_the_default_panel_whose_only_lander_they_never_met` failed before.
 - **2301980049.** Seen: the node that submitted a plan and was its home is destroyed 23 days later, and a task is left `failing` without one vote. Read: witnesses take a task for stranded only on the word of its submitter or a home, and nobody takes over so old a plan.
-  They now judge alone once all of those are gone. `the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone` failed before. At 0f3dc7a0 this seed was reported for a task without a result.
+  They now judge alone once all of those are retired. `the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone` failed before.
+  At first it was enough that they were gone. But a cut-off group takes its landers for gone, and failed a task whose version had only yet to reach it: see `witnesses_that_are_cut_off_with_an_older_file_do_not_fail_the_task`. At 0f3dc7a0 this seed was reported for a task without a result.
 - **2301980115.** Seen: two links have been up for four days, and their nodes still publish mean waits of 63 and 41 hours, for gaps of many days before. So a link that ended four days ago counts as the shorter way.
   The wait ends once that link has been gone for longer than those add up to. `known_issue_a_fetch_takes_links_that_were_gone_for_days_and_are_back` is expected to fail.
   One attempt counted a gap for at most 48 hours once its link was back. That test and the seed then passed. But `saved_data_ends_on_two_disks_though_the_last_lander_is_retired`, whose links change every 60 hours,
   left a dataset on one disk in its seed 29. Why was not traced, so the change was undone: a repair matters more than a wait.
-- **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left.
+- **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left. Whether the move was needed was not traced.
 - **1000750102.** Seen: rover-5's only neighbour has 28 MB beyond its reserve, and a frame has 40. The rover behind that has 929 MB. Read: the middle one can delete its own data only once two others have it, and takes no unsaved pack into its reserve, even to pass it on.
   In 3002740249 the middle rover answers `NoRoom` too, with an archive behind it; at 0f3dc7a0 that seed was reported for released data. No fix was built. Lending the reserve risks refusing the instrument's data if the link onward then ends,
   since the copy could not be deleted. That is the choice of [the relay](raw-data-unsaved-beside-full-relay.md), where opening the room failed. `known_issue_raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve` is expected to fail.

@@ -14,18 +14,19 @@ If the fifth comes back as another start, its disk may be older than that vote, 
 
 ## The rule
 
-The contender with the greatest id goes on once no other can have been accepted. That is known after two sweeps, as before. It is now also known when, in each term that has ended, the other's voters and the unheard seats together lack a majority.
+The contender with most voters goes on once no other can have been accepted. That is known after two sweeps, as before. If it also has the greatest id, it is enough that, in each term that has ended, the other's voters and the unheard seats together lack a majority.
 
 - A seat is heard when its own start has answered a later term. It then votes no more in the old one, and its votes have come before its answer. A member that was away writes such an answer when it learns of the new term.
 - A base does not list the terms that it ended. A start that has seen each term proposed before it opened knows them, since a proposal travels with all that it must end.
-- The winner used to be the plan with most voters. A node that stops waiting early may not know every voter, and two nodes could then pick different plans. The id is the same for all.
+- A node that stops waiting early may not know every voter, so only the greatest id may win early, and only while it leads. If a lesser plan leads after the sweeps, every signer of the second has seen that lead, and has stopped backing the greatest.
 
 ## Options
 
-None of those that lost was built.
+Of those that lost, only the first was built.
 
 | Option | Why not |
 | --- | --- |
+| Let the greatest id win after the sweeps too | In 36 scripted histories in which the two nodes that knew of an acceptance were retired, it gave two accepted plans in 30. Most voters gives 22. It is `winner` without the count of voters |
 | Keep the old term until the absent witness is back | A destroyed witness would keep its seat for every plan of the panel |
 | Store the ended terms in the base | It would outlast restarts, but changes a stored type. A restart often spoils the proof anyway, by ending a seat's start |
 | Let one seat choose the plan before the others vote | It ends all ties, but no node knows that a plan has a rival. So every plan's first result would wait for that seat |
@@ -42,6 +43,6 @@ None of those that lost was built.
 
 ## Cost
 
-A plan's majority is no longer preferred. That matters only if a witness decided alone, was retired without being heard, and lives. With a tie, the old rule had the same gap.
+Neither rule [knows what retired nodes have accepted](../bugs/both-rivals-accepted.md).
 
 The tests are in crates/core/tests/nodes/standing/rivals.rs.

@@ -52,6 +52,7 @@ What tells the two histories apart is outside the fleet: the instrument knows ho
 | Option | Why not |
 | --- | --- |
 | Count all names under the prefix | A frame of another node, or the list of an inner seal, could make up for a lost one |
+| Compare the count with the length of a list that stands | It was built, and confirmed another node's list that left out all of this node's names |
 | Seal at once, and hold back only the acceptance of gathers | `.sealed` would be bound to a short list, and readers of saved results would get short gathers |
 | Refuse a short count for good once sweeps have passed | The frame may still be on its way from the instrument, which can also put it again |
 
