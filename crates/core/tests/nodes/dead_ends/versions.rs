@@ -97,7 +97,7 @@ fn witnesses_that_are_cut_off_with_an_older_file_do_not_fail_the_task() {
     let task = BlockDef { kind_version: "2".into(), ..block("t", 1, &["go"], false) };
     let id = bench.submit(0, &plan(2..6, vec![on(2, task)]));
     (0..60).for_each(|_| pass_hours(&mut bench));
-    [0, 1].into_iter().for_each(|lander| isolate(&mut bench, lander));
+    (0..2).for_each(|lander| isolate(&mut bench, lander));
     (0..18).for_each(|_| pass_hours(&mut bench));
     restart_all(&mut bench);
     bench.link_all();
