@@ -14,7 +14,8 @@ Testers that are models had wrong results accepted from plans that broke no rule
 | **Refuse a next cell that looks like more of this one** | Chosen. |
 
 Under `notes` or `args`, that is words in the same first folder, or that differ only in their digits. After `inputs`, a note of nothing but paths counts too. After a whole number, so do `000` and a note that is a number.
-A cell in quotes is never doubted. `--bands red,green` before `notes` still passes, since "green" is a fine note. So does `9,600` before `rate_back`.
+After `args`, so do a number after a number, as in `--bands=1,2`, and a note with an option among its first two words. But only a comma is doubted there, since a spreadsheet cannot be made to quote the cell.
+A name that repeats the last of a list is no slip, and a cell in quotes is never doubted. `--bands red,green` before `notes` still passes, since "green" is a fine note. So does `9,600` before `rate_back`.
 
 ## What spreadsheets leave
 

@@ -203,6 +203,10 @@ impl<'t> Row<'t> {
         ))
     }
 
+    pub fn has_commas(&self) -> bool {
+        self.table.delimiter == b','
+    }
+
     /// Refuses a number with a comma in it, as in `9,600` or `0,5`.
     pub fn check_number_ends(&self, column: &str) -> Result<(), String> {
         self.check_end(column, |next, rest, _| {
@@ -211,7 +215,7 @@ impl<'t> Row<'t> {
                 && is_digits(digits)
                 && (digits == rest || parse_rate(rest).is_ok());
             let is_group = digits.len() == 3 && digits.starts_with('0');
-            self.table.delimiter == b','
+            self.has_commas()
                 && self.get(column).is_some_and(|own| {
                     is_digits(own)
                         && own.len() <= 3
