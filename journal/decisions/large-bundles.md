@@ -62,13 +62,13 @@ Wrong results were then accepted until the node restarted, since a hash counted 
 
 | Option | Verdict |
 | --- | --- |
-| Hash after every run | No window, but a tiny task pays for the whole bundle |
+| Hash after every run | No window, but a tiny task pays for the whole bundle. **Chosen up to 4 MB,** with 16 kB more for each file. That covers scripts and their tables, for a few milliseconds a run at most |
 | Hold each result until the next hash | No window, and no more hashing. But at most 64 outputs may wait, so a hash of 1 s allows 64 results in 100 s, and makes each up to 100 s late (reckoned, not built) |
 | Hash with the store's scrub | Up to 7 sols of wrong results |
 | Hash only the files that a run opened | A shorter window, but the recipe has one hash for each folder, and none for a file |
 | **A hash counts for 100 times as long as it took** | About 1% of a thread for each busy kind, and nothing for an idle one |
 
-Only the last was built, and its cost is reckoned, not measured. A run that ends after the hash has expired waits for a new one, so every run that is longer than the window is checked.
+Larger programs get the last. Both costs are reckoned, not measured. The line is drawn by size and not by time, so that it does not move with the load. A run that ends after the hash has expired waits for a new one, so every run that is longer than the window is checked.
 A failed run waits too, or rot would use up a task's attempts. The window is an hour at most, since a node can be paused while it hashes.
 The times are compared after the hash: otherwise a run could read rot, and then pass on the files that another run's find had restored.
 

@@ -224,7 +224,7 @@ fn remove_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// The folder and all that is in it.
-fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
+pub(crate) fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
     let (mut all, mut next) = (vec![(folder.to_owned(), folder.metadata()?)], 0);
     while let Some((path, entry)) = all.get(next) {
         if entry.is_dir() {

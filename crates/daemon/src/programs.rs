@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::ioctl_fionread;
 
+use crate::bundles::entries;
 use crate::bundles::lookout::{Lookout, Turn, digest_of_all};
 use crate::charter::Charter;
 use crate::vouches::{Signed, Vouches};
@@ -29,6 +30,10 @@ const VIEWS: [&str; 6] =
 const MOST_SPOILT_RUNS: u32 = 3;
 /// Rot leaves a file's identity alone, so a hash counts only for this many times as long as it took.
 const HASH_LIFE_FACTOR: u32 = 100;
+/// A program up to this size is hashed after every run, so no rot in it goes unseen.
+const SMALL_BYTES: u64 = 4_000_000;
+/// To open a file takes about as long as to hash this much.
+const FILE_BYTES: u64 = 16_000;
 /// A node may have been paused while it hashed.
 const LONGEST_HASH_LIFE: Duration = Duration::from_secs(3600);
 
@@ -230,7 +235,9 @@ impl Guard {
     fn verify(&self, name: &str, kind: &Kind, identities: Identities) -> Option<String> {
         let began = Instant::now();
         let flaw = self.flaw(name, kind);
-        let expires = began + (began.elapsed() * HASH_LIFE_FACTOR).min(LONGEST_HASH_LIFE);
+        let life = (began.elapsed() * HASH_LIFE_FACTOR).min(LONGEST_HASH_LIFE);
+        let is_small = (1..=SMALL_BYTES).contains(&self.hashed_bytes(name, kind));
+        let expires = if is_small { began } else { began + life };
         match flaw {
             None => self.verified.lock().insert(name.to_owned(), Verified { identities, expires }),
             Some(_) => self.verified.lock().remove(name),
@@ -238,17 +245,27 @@ impl Guard {
         flaw
     }
 
-    fn is_hash_due(&self, name: &str) -> bool {
+    fn hashed_bytes(&self, name: &str, kind: &Kind) -> u64 {
+        let Signed { program, bundle } = Signed::of(&self.charter, name);
+        let own = self.vouched_paths(name, kind).into_iter().chain(path(kind).filter(|_| program));
+        let bundled = bundle.and_then(|it| entries(&it).ok()).into_iter().flatten().map(|it| it.1);
+        let files = own.filter_map(|it| it.metadata().ok()).chain(bundled);
+        files.filter(|it| it.is_file()).map(|it| it.len() + FILE_BYTES).sum()
+    }
+
+    fn is_hash_due(&self, name: &str, at: Instant) -> bool {
         self.charter.fleet.kinds.get(name).is_some_and(|kind| kind.command.is_some())
-            && self.verified.lock().get(name).is_none_or(|it| it.expires <= Instant::now())
+            && self.verified.lock().get(name).is_none_or(|it| it.expires <= at)
     }
 
     /// Hashes the program again if that is due, which may take long.
     pub fn has_rotted(&self, name: &str) -> bool {
-        self.is_hash_due(name) && {
+        // Runs that end together share a hash that began after they all had.
+        let asked = Instant::now();
+        self.is_hash_due(name, asked) && {
             let turn = self.renewing.lock().entry(name.to_owned()).or_default().clone();
             let _turn = turn.lock();
-            self.is_hash_due(name)
+            self.is_hash_due(name, asked)
                 && self
                     .verify(name, &self.charter.fleet.kinds[name], self.identities(name))
                     .is_some()
@@ -392,6 +409,7 @@ impl Guard {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::io::Write;
     use std::time::SystemTime;
 
     use corvid_formats::Source;
@@ -399,9 +417,26 @@ mod tests {
     use super::*;
     use crate::charter::tests::fleet_text;
 
-    /// Its first case passes for as long as rot can go unseen.
     #[test]
-    fn known_issue_rot_in_a_program_is_found_only_once_its_hash_has_expired() {
+    fn rot_in_a_small_program_is_found_after_every_run() {
+        let dir = tempfile::tempdir().unwrap();
+        let (program, text) =
+            (dir.path().join("p"), fleet_text(&["a"], "[kind.k]\ncommand=['./p']"));
+        let mut charter =
+            Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
+        let mut bytes = vec![1; 1 << 20];
+        charter.clauses.programs.insert("k".into(), blake3::hash(&bytes).to_string());
+        let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
+        fs::write(&program, &bytes).unwrap();
+        assert!(!guard.has_rotted("k"));
+        bytes[0] = 0;
+        File::options().write(true).open(program).unwrap().write_all(&bytes[..1]).unwrap();
+        assert!(guard.has_rotted("k"));
+    }
+
+    /// Its first case, with the life that only a large program's hash gets, passes for as long as rot can go unseen.
+    #[test]
+    fn known_issue_rot_in_a_large_program_is_found_only_once_its_hash_has_expired() {
         let dir = tempfile::tempdir().unwrap();
         let text = fleet_text(&["a"], "[kind.k]\ncommand=['./p']");
         let mut charter =
