@@ -28,11 +28,26 @@ The same merge covers a mount that nobody expected. A running node still holds t
 - A store in the bare folder may be a stale one, or one that the operator has put there. Only one that was made after the note counts as the second. Any other is moved to `spare-data`, where it is served and is safe.
 - The tests first could not look beneath a mount. The root of a user namespace may not look beneath mounts that were made outside it.
 
+**What a second tester found.** It is a model too, and each of these showed on a real node or store.
+
+| Fault | Rule |
+| --- | --- |
+| A folder that is bound to itself, as by `ReadWritePaths`, or that lies beneath an overlay, was moved out and merged back at each start. | A store that shows through the mount stays. A probe file tells, since an overlay has other device numbers. |
+| The disk had been filled with `cp -al`. The merge punched holes in the shared files, and a confirmed put was lost. | Only a file with one name, and behind no symbolic link, is linked. Others are copied. |
+| `records.db.bak` and `bytes.old` passed for the store's files, and were deleted. So was anything in `spare-data`. | Only the store's exact names go. A spare folder with other files is renamed `spare-data.kept-N`. |
+| Another fleet's store with the same names was moved to `spare-data`, and then kept the node from starting without its disk. | It is set aside in the same way. It cannot be judged before the move, since SQLite cannot open it beneath the mount. |
+| The disk dropped out during a merge, and the start made an empty store in the bare folder. The next process took that for the operator's, and merged into it. | The mount is checked around each opening, and each start dates the note anew. |
+| A sound pack was dropped for a copy on the disk that had rotted unseen. | That copy is read first. |
+| A merge that failed, other than for room, waited for a restart by hand. | It is tried again after 90 s times the cube of its failures. |
+| A seal on the spare store listed 1 of 2 datasets, since the other had never left the disk. | It is refused. After a wipe such data is gone, but here it comes back. |
+
+Mounts that flapped under load, with kills and power cuts, lost none of some 4,900 puts, nor a plan or a pin, before or after these rules.
+
 **Costs.**
 
 - A stale copy beneath the disk is merged once, and removed. Packs that were deleted since come back, as after a restore.
 - The disk needs room for both stores. What does not fit stays in `spare-data`, unseen, and the node starts again in a later hour in which it has more room.
-- While the disk is away, the node knows as little as after a wipe. A name can get a second content, and a seal can leave out data that never left the disk.
+- While the disk is away, the node knows as little as after a wipe. A name can get a second content. A seal needs its count, or `--partial`, for as long as `spare-data` exists.
 - The spare store fills the file system of the keys, up to the node's `storage`.
 
 **What is left.** A node that is not root cannot see beneath a mount. If a disk that it has never used is mounted while it is down, what it had confirmed stays there until the node next runs without the disk. The log warns of it once.

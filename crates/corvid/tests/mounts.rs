@@ -234,16 +234,213 @@ fn a_first_mount_over_a_running_node_hides_nothing() {
     }
 }
 
+/// The root of a user namespace sees only beneath mounts that were made in it.
+fn as_root(test: impl FnOnce()) {
+    if in_own_namespace() {
+        let dir = tempfile::tempdir().unwrap();
+        let _own = Tmpfs::mount_with(dir.path(), "size=400m");
+        tempfile::env::override_temp_dir(dir.path()).unwrap();
+        test();
+    }
+}
+
 #[test]
 fn nor_does_one_while_it_is_down() {
-    if in_own_namespace() {
-        // The root of a user namespace sees only beneath mounts that were made in it.
-        let dir = tempfile::tempdir().unwrap();
-        let _own = Tmpfs::mount_with(dir.path(), "size=200m");
-        tempfile::env::override_temp_dir(dir.path()).unwrap();
+    as_root(|| {
         first_mount_hides_nothing("data", false);
         first_mount_hides_nothing(".", false);
+    });
+}
+
+/// A stopped node with `raw/old` in a whole pack, in a data folder that is no mount point.
+fn with_a_frame() -> Basin {
+    let basin = stopped();
+    basin.restart("r1");
+    basin.put("r1", "raw/old", &"frame".repeat(10_000));
+    basin.restart("r1");
+    basin.put("r1", "raw/last", "frame");
+    basin.fleet.node("r1").kill();
+    basin
+}
+
+/// The script mounts something that shares files with the store beneath.
+fn harms_no_shared_file(script: &str, is_same_store: bool) {
+    as_root(|| {
+        let basin = with_a_frame();
+        shell(&basin, script);
+        basin.restart("r1");
+        assert!(basin.run("r1", "get raw/old --stale").out == "frame".repeat(10_000), "it is lost");
+        let log = std::fs::read_to_string(basin.fleet.node("r1").dir().join("node.log")).unwrap();
+        assert_eq!(log.contains("moved a store"), !is_same_store);
+    });
+}
+
+#[test]
+fn a_store_that_is_bound_to_itself_is_not_taken_for_a_second() {
+    harms_no_shared_file("mount --bind data data", true);
+}
+
+#[test]
+fn nor_is_one_in_a_node_s_folder_that_is() {
+    harms_no_shared_file("mount --bind $PWD $PWD", true);
+}
+
+#[test]
+fn a_merge_harms_no_store_that_was_copied_as_hard_links() {
+    harms_no_shared_file(&format!("cp -al data disk; {MOUNT}"), false);
+}
+
+#[test]
+fn nor_one_that_has_a_link_to_the_same_packs() {
+    let link = "mv data/bytes .; ln -s $PWD/bytes data";
+    harms_no_shared_file(&format!("{link}; cp -a data disk; {MOUNT}"), false);
+}
+
+#[test]
+fn a_store_that_shows_through_an_overlay_stays_beneath_it() {
+    let layers = "lowerdir=data,upperdir=upper,workdir=scratch,userxattr";
+    let script = format!("mkdir upper scratch; mount -t overlay -o {layers} none data");
+    harms_no_shared_file(&script, true);
+}
+
+#[test]
+fn an_operator_s_backups_outlast_a_merge() {
+    as_root(|| {
+        let basin = with_a_frame();
+        shell(
+            &basin,
+            "cp -a data disk; cd data; cp records.db records.db.bak; cp -a bytes bytes.old",
+        );
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        basin.fleet.node("r1").kill();
+        shell(
+            &basin,
+            "umount --lazy data; test ! -e data/FORMAT; ls data/records.db.bak data/bytes.old",
+        );
+    });
+}
+
+#[test]
+fn so_do_those_in_the_spare_folder() {
+    if in_own_namespace() {
+        let (basin, _disk) = without_its_disk();
+        shell(&basin, &format!("tar cf backup.tar keys; mv backup.tar spare-data; {MOUNT}"));
+        assert_nothing_is_hidden(&basin);
+        shell(&basin, "find . -name backup.tar | grep .");
     }
+}
+
+/// Has `raw/old` on a disk that is away, and has done its [`work`] since.
+fn without_its_disk() -> (Basin, Tmpfs) {
+    let (basin, disk) = on_a_disk();
+    shell(&basin, "umount --lazy data");
+    work(&basin);
+    (basin, disk)
+}
+
+#[test]
+fn another_fleet_s_store_beneath_the_disk_is_kept_and_stops_nothing() {
+    as_root(|| {
+        let (trial, basin) = (with_a_frame(), stopped());
+        let theirs = trial.fleet.node("r1").dir().join("data");
+        shell(&basin, &format!("rm -r data; cp -a {theirs:?} data; mkdir disk; {MOUNT}"));
+        basin.restart("r1");
+        basin.put("r1", "raw/old", "frame");
+        shell(&basin, "umount --lazy data");
+        work(&basin);
+        shell(&basin, MOUNT);
+        assert_nothing_is_hidden(&basin);
+        assert_eq!(basin.run("r1", "ls --stale --json").names(), ["raw/new", "raw/old"]);
+        shell(&basin, "grep -rl frameframe .");
+    });
+}
+
+#[test]
+fn a_disk_that_drops_out_during_the_merge_is_still_expected() {
+    if in_own_namespace() {
+        let (basin, _disk) = without_its_disk();
+        basin.fleet.node("r1").kill();
+        shell(&basin, MOUNT);
+        // The merge waits for this lock, once the disk's store is open.
+        let spare = std::fs::File::open(basin.fleet.node("r1").dir().join("spare-data")).unwrap();
+        spare.lock().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| basin.restart("r1"));
+            let is_waiting = "ls -l /proc/[0-9]*/fd 2> /dev/null | grep -c $PWD/spare-data$";
+            let wait = format!("until [ $({is_waiting}) -gt 1 ]; do sleep 0.02; done");
+            shell(&basin, &format!("timeout 60 sh -c '{wait}'; umount --lazy data"));
+            drop(spare);
+        });
+        basin.until("r1", "ls --stale", |it| it.mentions("raw/new"));
+        basin.restart("r1");
+        basin.run("r1", "get raw/new --stale").says("new frame");
+        basin.fleet.node("r1").kill();
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        assert_nothing_is_hidden(&basin);
+    }
+}
+
+#[test]
+fn a_merge_that_fails_is_tried_again() {
+    if in_own_namespace() {
+        let (basin, _disk) = without_its_disk();
+        basin.fleet.node("r1").kill();
+        let spare = std::fs::File::open(basin.fleet.node("r1").dir().join("spare-data")).unwrap();
+        spare.lock().unwrap();
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        drop(spare);
+        assert_nothing_is_hidden(&basin);
+    }
+}
+
+#[test]
+fn a_seal_leaves_out_nothing_that_is_on_a_disk_that_is_away() {
+    if in_own_namespace() {
+        let (basin, _disk) = without_its_disk();
+        basin.fleet.rejoin("r1");
+        basin.until("r1", "seal raw/", |ran| !ran.mentions("met no other")).says("disk").exits(3);
+        shell(&basin, MOUNT);
+        basin.until("r1", "seal raw/", |ran| ran.code == 0).says("2 datasets");
+    }
+}
+
+#[test]
+fn a_disk_that_is_full_of_spare_copies_makes_room_for_the_spare_store() {
+    if in_own_namespace() {
+        let nodes = "[[node]]\nname = 'r1'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1\n\
+            [[node]]\nname = 'l{1..2}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 1";
+        let basin = Basin::at_speed(1000.0, nodes);
+        basin.fleet.node("r1").kill();
+        let _disk = Tmpfs::mount_with(&basin.fleet.node("r1").dir().join("disk"), "size=60m");
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        let put = |name: &str, more: &str| {
+            basin.write("frame", name.repeat(1_000_000));
+            basin.until("r1", &format!("put {name} frame{more}"), |ran| ran.code == 0);
+        };
+        (10..22).for_each(|number| put(&format!("old{number}"), " --wait"));
+        basin.isolate("r1");
+        shell(&basin, "umount --lazy data");
+        (10..18).for_each(|number| put(&format!("new{number}"), ""));
+        shell(&basin, MOUNT);
+        basin.until("r1", "ls --stale", |it| it.mentions("old21"));
+        shell(&basin, "grep 'left for later' node.log");
+        basin.fleet.rejoin("r1");
+        for number in 10..18 {
+            basin.until("r1", &format!("get new{number} --stale"), |ran| ran.code == 0);
+        }
+    }
+}
+
+#[test]
+fn the_spare_folder_cannot_be_the_data_folder() {
+    let basin = stopped();
+    shell(&basin, "mv data spare-data; ln -s spare-data data");
+    assert!(basin.runtime.block_on(basin.fleet.node("r1").start()).is_err());
+    shell(&basin, "grep 'another name' node.log");
 }
 
 #[test]

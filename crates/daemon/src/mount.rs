@@ -8,16 +8,17 @@ pub mod paths;
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
-use self::paths::{Beneath, device, is_mount_point, mount_point, real, through};
+use self::paths::{
+    Beneath, device, identity, is_mount_point, mount_point, real, shows_through, through,
+};
 use crate::mail::SPOOL;
-use crate::settings::{WORK, read_toml, replace_file};
+use crate::settings::{Settings, SettingsError, WORK, read_toml, replace_file};
 use crate::setup::Setup;
 
 /// The file in the folder of keys that names the data disk for the next process.
@@ -41,31 +42,56 @@ pub struct Mount {
     spare: PathBuf,
     owner: String,
     patience: Duration,
+    failed_merges: u32,
     disk: Option<Disk>,
     /// The folder of the running store, and where that was when it was opened.
     in_use: Option<(File, PathBuf)>,
 }
 
+/// While it exists, the running store may lack something that the node has confirmed.
+pub fn spare_folder(settings: &Settings) -> PathBuf {
+    settings.keys.with_file_name(SPARE)
+}
+
+/// Deletes what a node keeps in a data folder besides its store.
+pub fn remove_scratch(folder: &Path) {
+    for scratch in [WORK, SPOOL] {
+        _ = fs::remove_dir_all(folder.join(scratch));
+    }
+}
+
 impl Mount {
-    pub fn recall(setup: &Setup) -> Self {
+    pub fn recall(setup: &Setup) -> Result<Self, SettingsError> {
         let (data, keys) = (setup.settings.data.clone(), setup.settings.keys.clone());
+        let spare = spare_folder(&setup.settings);
+        if real(&data).starts_with(real(&spare)) {
+            let cause = "the node needs this folder for itself; give the data folder another name";
+            return Err(SettingsError::new(&spare, cause));
+        }
         let note = keys.join(NOTE);
         // An operator who has since put a store there wants it used.
         let born = data.join(corvid_store::FORMAT).metadata().and_then(|it| it.created()).ok();
         let is_current = note.metadata().and_then(|it| it.modified()).ok() > born;
-        Self {
+        Ok(Self {
             disk: read_toml(&note).ok().filter(|_| is_current),
-            spare: keys.with_file_name(SPARE),
+            spare,
             owner: setup.store_owner(),
             patience: PATIENCE.div_f64(setup.settings.time_scale()),
+            failed_merges: 0,
             in_use: None,
             data,
             keys,
-        }
+        })
     }
 
     pub fn spare(&self) -> &Path {
         &self.spare
+    }
+
+    /// How long to run before a merge that has failed is tried again. That takes a new start, so it grows.
+    pub fn next_pause(&mut self) -> Duration {
+        self.failed_merges += 1;
+        self.patience * self.failed_merges.saturating_pow(3)
     }
 
     /// The bare mount point, if the data folder is on one.
@@ -123,12 +149,21 @@ impl Mount {
         self.missing().map_or(Ok(()), |it| Err(corvid_store::Error::Io { path: it.into(), cause }))
     }
 
-    /// Call once the store is open, and before anything is confirmed. The disk may have come or gone meanwhile.
+    /// Call once the store is open, and before anything is confirmed or merged. The disk may have come or gone meanwhile.
     pub fn enter(&mut self, folder: &Path) -> corvid_store::Result<()> {
+        // A start whose disk drops out can leave a store in the bare folder, which must not pass for an operator's.
+        _ = File::open(self.keys.join(NOTE)).and_then(|it| it.set_modified(SystemTime::now()));
         if folder == self.spare {
             return Ok(());
         }
         self.require()?;
+        if let Some((open, _)) = &self.in_use {
+            let cause = io::Error::other("the folder was mounted over during the start");
+            let is_same = identity(&through(open)) == identity(folder);
+            return is_same
+                .then_some(())
+                .ok_or(corvid_store::Error::Io { path: folder.into(), cause });
+        }
         let place = real(folder);
         self.disk = mount_point(&place)
             .map(|it| Disk { point: it.into(), is_apart: device(it) != device(&self.keys) });
@@ -156,9 +191,8 @@ impl Mount {
     pub fn leave(&mut self) {
         let Some((folder, place)) = self.in_use.take() else { return };
         let hidden = through(&folder);
-        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
         // One that was unmounted, moved or deleted goes by another name.
-        if hidden.read_link().is_ok_and(|it| it == place) && identity(&hidden) != identity(&place) {
+        if hidden.read_link().is_ok_and(|it| it == place) && !shows_through(&hidden, &place) {
             self.rescue(&hidden, &self.spare);
         }
     }
@@ -179,7 +213,7 @@ impl Mount {
         };
         // Within the one view, files are linked and not copied.
         let near = beneath.find(&spare).filter(|_| beneath.shares(&spare));
-        if let Some(hidden) = beneath.find(&data) {
+        if let Some(hidden) = beneath.find(&data).filter(|it| !shows_through(it, &data)) {
             self.rescue(&hidden, &near.unwrap_or(spare));
         }
     }
@@ -191,9 +225,7 @@ impl Mount {
         match corvid_store::relocate(from, spare, &self.owner) {
             Ok(false) => {}
             Ok(true) => {
-                for scratch in [WORK, SPOOL] {
-                    _ = fs::remove_dir_all(from.join(scratch));
-                }
+                remove_scratch(from);
                 tracing::warn!(to = %self.spare.display(), "moved a store from beneath the data disk");
             }
             Err(error) => tracing::error!(%error, "cannot move a store from beneath the data disk"),

@@ -15,21 +15,31 @@ use corvid_store::{Damage, Opened};
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::handle::{Handle, Input};
+use crate::mount::{Mount, remove_scratch};
 use crate::setup::Setup;
 
 /// How often a node looks for room for the rest of a spare store.
 const RETRY: Duration = Duration::from_secs(3600);
 
-/// Also says whether some of the spare store found no room.
+/// Why some of the spare store is left.
+#[derive(Clone, Copy)]
+pub enum Leftover {
+    NoRoom,
+    /// The cause may have passed after this long.
+    Failed(Duration),
+}
+
 pub fn open(
     setup: &Setup,
-    spare: &Path,
+    mount: &mut Mount,
     engine: &mpsc::Sender<Input>,
-) -> Result<(Opened, bool), Error> {
-    let data = &setup.settings.data;
-    let mut opened = open_own(setup, data, engine)?;
+) -> Result<(Opened, Option<Leftover>), Error> {
+    let (data, spare) = (&setup.settings.data, &mount.spare().to_owned());
+    let own_spare = if spare == data { open_spare(setup, spare, engine)? } else { None };
+    let mut opened = own_spare.map_or_else(|| open_own(setup, data, engine), Ok)?;
+    mount.enter(data)?;
     if spare == data || !spare.exists() {
-        return Ok((opened, false));
+        return Ok((opened, None));
     }
     let (outcome, spare) = (take_in(setup, &mut opened, spare), spare.display());
     match &outcome {
@@ -39,14 +49,23 @@ pub fn open(
     // The node starts from what the disk holds now. The first opening has repaired all other damage.
     let mut damage = std::mem::take(&mut opened.damage);
     drop(opened);
+    mount.enter(data)?;
     let mut opened = open_own(setup, data, engine)?;
+    mount.enter(data)?;
     damage.retain(|it| !matches!(it, Damage::Missing(_)));
     opened.damage.extend(damage);
-    Ok((opened, matches!(outcome, Err(Error::Store(corvid_store::Error::Full(_))))))
+    let leftover = outcome.err().map(|error| match error {
+        Error::Store(corvid_store::Error::Full(_)) => Leftover::NoRoom,
+        _ => Leftover::Failed(mount.next_pause()),
+    });
+    Ok((opened, leftover))
 }
 
 /// Ends once a new start could take in more.
-pub async fn await_room(handle: &Handle) {
+pub async fn await_retry(handle: &Handle, leftover: Leftover) {
+    if let Leftover::Failed(pause) = leftover {
+        return tokio::time::sleep(pause).await;
+    }
     let room = || handle.store().room().unwrap_or(0);
     let at_first = room();
     while room() <= at_first {
@@ -56,7 +75,7 @@ pub async fn await_room(handle: &Handle) {
 
 /// It may be cut short and done again.
 fn take_in(setup: &Setup, own: &mut Opened, spare: &Path) -> Result<(), Error> {
-    let mut other = open_own(setup, spare, &mpsc::channel().0)?;
+    let Some(mut other) = open_spare(setup, spare, &mpsc::channel().0)? else { return Ok(()) };
     let start = StartId { node: setup.me, nonce: rand::random() };
     let records = migrate(other.committer.all_records()?, start, &setup.fleet).records;
     let joined = joined(&own.records, own.store.book(), &records);
@@ -64,7 +83,24 @@ fn take_in(setup: &Setup, own: &mut Opened, spare: &Path) -> Result<(), Error> {
     own.committer.commit()?;
     own.take_packs(&mut other, &records)?;
     drop(other);
+    remove_scratch(spare);
     Ok(corvid_store::discard(spare)?)
+}
+
+/// A store is brought from beneath a mount by its node's name alone. If it is another's, it is set aside.
+fn open_spare(
+    setup: &Setup,
+    spare: &Path,
+    engine: &mpsc::Sender<Input>,
+) -> Result<Option<Opened>, Error> {
+    match open_own(setup, spare, engine) {
+        Err(Error::OtherFleet(_) | Error::Moved { .. }) => {
+            let to = corvid_store::set_aside(spare)?;
+            tracing::error!(to = %to.display(), "set aside another fleet's store");
+            Ok(None)
+        }
+        opened => opened.map(Some),
+    }
 }
 
 fn open_own(setup: &Setup, folder: &Path, engine: &mpsc::Sender<Input>) -> Result<Opened, Error> {

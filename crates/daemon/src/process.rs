@@ -37,7 +37,7 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     if pause > LONGEST_PAUSE {
         tracing::warn!(?pause, "waiting for mission_epoch, which is ahead of the wall clock");
     }
-    let mut mount = Mount::recall(&setup);
+    let mut mount = Mount::recall(&setup)?;
     loop {
         let sleep = async {
             tokio::time::sleep(pause).await;

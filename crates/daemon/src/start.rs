@@ -55,9 +55,8 @@ pub fn run(
     let (to_engine, inputs) = mpsc::channel();
     setup.settings.data = mount.choose()?;
     let folder = setup.settings.data.clone();
-    let (opened, lacks_room) = opening::open(setup, mount.spare(), &to_engine)?;
+    let (opened, leftover) = opening::open(setup, mount, &to_engine)?;
     let (handle, committer, records) = share(setup, opened, to_engine)?;
-    mount.enter(&folder)?;
     sync_keys_and_settings(&setup.settings);
     // Only with the store's lock, or a second process would send the clients astray.
     if let Some(path) = &setup.settings.api.address_file {
@@ -107,10 +106,9 @@ pub fn run(
             Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions.clone());
         let (same, mut store_moves) = (setup.clone(), false);
         let next_store = async {
-            if lacks_room {
-                opening::await_room(&handle).await
-            } else {
-                mount.await_return(&folder).await
+            match leftover {
+                Some(leftover) => opening::await_retry(&handle, leftover).await,
+                None => mount.await_return(&folder).await,
             }
             store_moves = true;
         };

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use corvid_protocol::ids::PackId;
 use corvid_protocol::io::Write;
@@ -11,7 +12,7 @@ use corvid_protocol::record::{Record, RecordKey};
 
 use crate::copied;
 use crate::directory::{self, FORMAT, HEAP};
-use crate::error::{At, Damage, Error, Result};
+use crate::error::{At, Error, Result};
 use crate::open::Opened;
 use crate::read::Verdict;
 use crate::store::Store;
@@ -28,31 +29,49 @@ pub fn relocate(from: &Path, to: &Path, owner: &str) -> Result<bool> {
         return Ok(false);
     }
     let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
-    let names = directory::own_files(from)?;
+    let (names, _) = directory::own_and_other_files(from)?;
     let draft = directory::with_suffix(to, DRAFT);
     _ = fs::remove_dir_all(&draft);
     let copied = fs::create_dir(&draft).at(&draft).and_then(|()| {
-        names.iter().try_for_each(|name| link_or_copy(&from.join(name), &draft.join(name)))?;
+        names
+            .iter()
+            .try_for_each(|name| link_or_copy(&from.join(name), &draft.join(name), true))?;
         directory::create(&draft.join(HEAP))?;
         copied::make_durable(&draft, false)?;
         fs::rename(&draft, to).at(to)
     });
     copied.inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
     directory::sync(&to.with_file_name(""))?;
+    remove(from, &names).map(|()| true)
+}
+
+fn remove(dir: &Path, own_files: &[String]) -> Result<()> {
     // What is left without this file does not pass for a store that has yet to be moved.
-    directory::remove_if_present(&directory::small_file(from, FORMAT))?;
-    for path in names.iter().map(|name| from.join(name)) {
+    directory::remove_if_present(&directory::small_file(dir, FORMAT))?;
+    for path in own_files.iter().map(|name| dir.join(name)) {
         if path.is_dir() {
             fs::remove_dir_all(&path).at(&path)?;
         } else {
             directory::remove_if_present(&path)?;
         }
     }
-    directory::sync(from).map(|()| true)
+    directory::sync(dir)
 }
 
-/// Deletes a store's folder, so that no crash leaves a part of it under its name.
+/// Gives a folder a new name beside its old one.
+pub fn set_aside(dir: &Path) -> Result<PathBuf> {
+    let mut names = (1..).map(|number| directory::with_suffix(dir, &format!(".kept-{number}")));
+    let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the numbers have no end");
+    fs::rename(dir, &aside).at(dir)?;
+    directory::sync(&dir.with_file_name("")).map(|()| aside)
+}
+
+/// Deletes a store, so that no crash leaves a part of it under its name. Other files are [`set_aside`].
 pub fn discard(dir: &Path) -> Result<()> {
+    let (own, others) = directory::own_and_other_files(dir)?;
+    if !others.is_empty() {
+        return remove(&set_aside(dir)?, &own);
+    }
     let draft = directory::with_suffix(dir, DRAFT);
     _ = fs::remove_dir_all(&draft);
     fs::rename(dir, &draft).at(dir)?;
@@ -60,14 +79,18 @@ pub fn discard(dir: &Path) -> Result<()> {
     fs::remove_dir_all(&draft).at(&draft)
 }
 
-fn link_or_copy(from: &Path, to: &Path) -> Result<()> {
+/// A merge punches holes in the new files. So it links none that another store may have too.
+fn link_or_copy(from: &Path, to: &Path, may_link: bool) -> Result<()> {
+    let found = from.symlink_metadata().at(from)?;
+    let may_link = may_link && !found.is_symlink();
     if !from.is_dir() {
-        return fs::hard_link(from, to).or_else(|_| fs::copy(from, to).map(drop)).at(to);
+        let is_linked = may_link && found.nlink() == 1 && fs::hard_link(from, to).is_ok();
+        return if is_linked { Ok(()) } else { fs::copy(from, to).map(drop).at(to) };
     }
     fs::create_dir(to).at(to)?;
     fs::read_dir(from).at(from)?.try_for_each(|entry| {
         let name = entry.at(from)?.file_name();
-        link_or_copy(&from.join(&name), &to.join(&name))
+        link_or_copy(&from.join(&name), &to.join(&name), may_link)
     })
 }
 
@@ -87,9 +110,7 @@ impl Opened {
             let mut taken = Vec::new();
             for (pack, arrival) in lot {
                 let is_whole = whole_here.contains(*pack);
-                if (!is_whole || self.damage.contains(&Damage::Missing(*pack)))
-                    && let Err(error) = self.store.take_pack(&other.store, *pack, arrival, is_whole)
-                {
+                if let Err(error) = self.store.take_pack(&other.store, *pack, arrival, is_whole) {
                     outcome = outcome.and(Err(error));
                     continue;
                 }
@@ -116,6 +137,15 @@ impl Store {
         arrival: &Arrival,
         replaces: bool,
     ) -> Result<()> {
+        // The other's copy is deleted next, so the one here counts only if it verifies now.
+        let (sound_here, is_flawed) = match self.salvage(pack) {
+            Err(Error::NotStored(_)) => (0, true),
+            found => found.map(|it| (it.sound.len(), it.wrong + it.unreadable.len() > 0))?,
+        };
+        if !is_flawed && sound_here >= arrival.items.len() && (replaces || arrival.whole.is_none())
+        {
+            return Ok(());
+        }
         let (mut source, _pin) = from.source(pack, 0..u64::MAX)?;
         let (mut sound, mut outcome) = (Vec::new(), Ok(()));
         for &(offset, label, item) in &arrival.items {
@@ -131,8 +161,10 @@ impl Store {
             }
         }
         let whole = arrival.whole.filter(|_| sound.len() == arrival.items.len());
-        let open_here = self.state_with(pack).packs.get(&pack).map_or(0, |it| it.open_items.len());
-        if whole.is_none() && (replaces || sound.len() <= open_here) {
+        if whole.is_none() && is_flawed && (replaces || sound_here > 0) && !sound.is_empty() {
+            // Each may have what the other lacks. The node drops the pack here once it has saved its items.
+            return Err(Error::Mismatch { pack, offset: 0 });
+        } else if whole.is_none() && (replaces || sound.len() <= sound_here) {
             return outcome;
         }
         let mut writes =

@@ -53,7 +53,7 @@ pub use durable::Written;
 pub use error::{Damage, Error, Result};
 pub use incoming::Incoming;
 pub use inspect::Inspection;
-pub use joining::{discard, relocate};
+pub use joining::{discard, relocate, set_aside};
 pub use open::{Opened, Options, open};
 pub use read::{CHUNK_BYTES, Reader};
 pub use sent::{SENT, inspect_sent};

@@ -28,6 +28,7 @@ use super::view::{self, Answer};
 use super::{Api, put};
 use crate::StageError;
 use crate::handle::Handle;
+use crate::mount::spare_folder;
 
 const LIST_GAP: Duration = Duration::from_secs(5);
 
@@ -80,6 +81,11 @@ pub async fn seal(
     Posted(Seal { prefix, empty, partial, count }): Posted<Seal>,
 ) -> Result<Json<Sealed>> {
     let command = match count {
+        // No peer can tell of what never left the other store.
+        None if !partial && spare_folder(api.handle.settings()).exists() => {
+            let cause = "the data disk is away, or has yet to take in `spare-data`; a seal with its count need not wait";
+            return Err(refuse(Code::Incomplete, format!("cannot seal {prefix} yet: {cause}")));
+        }
         None => Command::Seal(Sealing { prefix: prefix.clone(), empty, partial }),
         Some(_) if partial => {
             return Err(refuse(Code::Invalid, "a seal with a count is never partial"));

@@ -1,5 +1,6 @@
 //! Where a path leads, which mount it is on, and what that mount hides.
 
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
@@ -23,6 +24,22 @@ pub fn real(path: &Path) -> PathBuf {
 
 pub fn device(path: &Path) -> Option<u64> {
     path.metadata().ok().map(|it| it.dev())
+}
+
+pub fn identity(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
+}
+
+/// Whether a store beneath a mount is the one on top, as when a folder is bound to itself or has an overlay.
+pub fn shows_through(beneath: &Path, top: &Path) -> bool {
+    let probe = format!("probe-{:016x}", rand::random::<u64>());
+    identity(beneath) == identity(top)
+        || beneath.join(corvid_store::FORMAT).exists()
+            && File::create_new(beneath.join(&probe)).is_ok_and(|_| {
+                let shows = top.join(&probe).exists();
+                _ = fs::remove_file(beneath.join(&probe));
+                shows
+            })
 }
 
 /// Only Linux 5.8 and later tell of a bind mount within one file system.

@@ -65,6 +65,39 @@ fn a_pack_that_a_copy_got_only_in_part_is_replaced() {
     assert_eq!(names(to.path()), ["raw/0/0"]);
 }
 
+/// Unlike a write, it leaves no sign for the next start.
+fn rot(dir: &Path, pack: &Sample, offset: usize) {
+    let (path, _) = Inspection::open(dir).unwrap().place(pack.id(), offset as u64).unwrap();
+    let written = path.metadata().unwrap().modified().unwrap();
+    flip_bit(dir, pack, offset);
+    std::fs::File::open(path).unwrap().set_modified(written).unwrap();
+}
+
+#[test]
+fn so_is_one_that_has_rotted_unseen() {
+    let (to, from, pack) = (tempdir().unwrap(), tempdir().unwrap(), Sample::new(0, &[KB]));
+    for dir in [&to, &from] {
+        Disk::open(dir.path()).put(&pack);
+    }
+    rot(to.path(), &pack, 0);
+    take_packs(to.path(), from.path()).unwrap();
+    assert_eq!(names(to.path()), ["raw/0/0"]);
+}
+
+#[test]
+fn two_copies_with_different_rot_lose_no_item() {
+    let (to, from, pack) = (tempdir().unwrap(), tempdir().unwrap(), Sample::new(0, &[KB, KB]));
+    for (dir, offset) in [(&to, 0), (&from, KB)] {
+        Disk::open(dir.path()).put(&pack);
+        flip_bit(dir.path(), &pack, offset);
+    }
+    assert!(take_packs(to.path(), from.path()).is_err(), "the other's sound item is dropped");
+    // As the node does, once it has put the sound items in a new pack.
+    Disk::open(to.path()).commit(deleting(pack.id()));
+    take_packs(to.path(), from.path()).unwrap();
+    assert_eq!(names(to.path()), ["raw/0/0"]);
+}
+
 #[test]
 fn what_finds_no_room_stays_for_later() {
     if in_own_namespace() {
