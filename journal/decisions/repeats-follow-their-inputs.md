@@ -35,5 +35,15 @@ newest revision or redo, but no redo that is cancelled or withdrawn, that is old
 ## What it leaves
 
 - A repeat that got a vote before its home and witnesses heard of the revision keeps the old input. They could not have known. It reads as built on a replaced result, and is revised like any plan.
-- A home finds redos among the plans that it has had in memory since its start, and those that its repeats already read. An input that differs from repeat to repeat, and was redone so long ahead that the redo is filed, is missed after a restart.
-- A repeat that is made again has a new id.
+- A redo that 0.6.0 made has no key, and is not followed. Giving it again answers "already submitted", so it takes a new name.
+
+## What a tester found
+
+The tester is a model. On real nodes, revisions and redos at a repeat's beginning, takeovers and restarts gave no second accepted result and no repeat that never finished. These were wrong:
+
+| fault | cure |
+| --- | --- |
+| A cut-off node ran the old plan, and every result of the new one then read as flagged, in 4 runs of 4. The ledger had no flag, so the tests passed: a read compared the bytes on its own shelf | A result of an outvoted plan counts as refused |
+| `wait` and `get --follow` on the old id exited 1. `cancel` on it exited 0, and the task ran | The old id means the plan that took its place |
+| A restarted home missed a filed redo of an input that differs from repeat to repeat | Once there is a standing plan, it reads the filed plans whose names have a redo's form. A mark on their cards would have changed the disk format |
+| It also missed one given over a day before the first repeat, since it dated the standing plan by its own start | It takes the date from the record of the submission |

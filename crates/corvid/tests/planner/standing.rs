@@ -202,3 +202,32 @@ fn a_dry_run_ends_as_its_order_does_for_a_task_that_a_revision_added() {
     basin.run("r1", "cancel survey copy/1 --dry-run").exits(0).says("1 task");
     basin.run("r1", "cancel survey extra/1").exits(dry.code);
 }
+
+#[test]
+fn the_old_id_of_a_repeat_that_is_made_again_means_the_new_one() {
+    let basin = Basin::of(2);
+    let keys = "kind = 'copy'\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let table = |input: &str| {
+        basin.put("r1", input, input);
+        let text = format!("name = 't'\n[[tasks]]\nname = 'table'\ninputs = ['{input}']\n{keys}");
+        basin.write("t.toml", text);
+    };
+    table("wrong");
+    basin.run("r1", "submit t.toml").exits(0);
+    let maps = "name = 'map/{sol}/{i}'\neach = { i = '1..2' }\ninputs = ['table']";
+    let repeat = "repeat = { every = '1 sol', first = 1 }";
+    basin.write("d.toml", format!("name = 'd'\n{repeat}\n[[tasks]]\n{maps}\n{keys}"));
+    basin.run("r1", "submit d.toml").exits(0);
+    let id = |ran: &crate::support::Ran| ran.json()["answer"]["plan"].as_str().unwrap().to_owned();
+    let old = id(&basin.until("r1", "status d-2 --json", |ran| ran.code == 0));
+    table("right");
+    basin.run("r1", "submit t.toml --revises t").exits(0);
+    let new = id(&basin.until("r1", "status d-2 --json", |ran| ran.code == 0 && id(ran) != old));
+
+    basin.run("r1", &format!("wait {old} --timeout 1s")).exits(3).says(&new);
+    let state = || basin.run("r1", "tasks d-2 --json").json()["answer"][0]["state"].clone();
+    basin.run("r1", &format!("cancel {old} map/2/1")).exits(0).says("cancelled 1 task");
+    assert_eq!(state(), "cancelled");
+    basin.run("r1", &format!("retry {old} map/2/1")).exits(0).says("retrying 1 task");
+    assert_eq!(state(), "waiting");
+}

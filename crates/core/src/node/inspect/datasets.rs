@@ -108,8 +108,9 @@ impl<'a> Inspector<'a> {
             _ if tokens.is_some_and(|tokens| self.node.cx.is_saved(tokens)) => Firmness::Saved,
             _ => Firmness::Local,
         };
-        let lost =
-            place.refused || result.is_some_and(|(cell, run)| cell.marked(run, Marks::REFUSED));
+        let lost = place.refused
+            || result.is_some_and(|(cell, run)| cell.marked(run, Marks::REFUSED))
+            || item.lineage().is_some_and(|it| self.node.plans.is_outvoted(it.task.plan));
         Dataset {
             item,
             extent,

@@ -151,6 +151,7 @@ impl PlansMut<'_> {
                 self.plans.directory.has_revisions |= Series::may_be_revision(&entry.header.name);
                 self.note_leases(&entry);
                 self.plans.directory.filed.add(plan, &entry);
+                self.note_filed_source(plan, &entry);
                 if let Some(prefix) = entry.stall.as_ref().and(entry.prefixes.first()) {
                     stalled.push((plan, entry.header.name.clone(), prefix.to_vec()));
                 }

@@ -47,8 +47,11 @@ pub struct Standing {
     files: BTreeMap<StandingId, StandingId>,
     /// The repeats that have yet to begin, each with when it does in mission time.
     pending: BTreeMap<PlanId, Millis>,
-    /// The redos that this start has had in memory, by their dates, each with the plan that it redoes.
+    /// The known redos by their dates, each with the plan that it redoes.
     redos: BTreeMap<(Millis, PlanId), PlanId>,
+    /// The plans that this start found filed and that may be redos, each with how a name that it would
+    /// redo begins. They are read only once there is a standing plan.
+    unread: Vec<(PlanId, Box<[u8]>)>,
     /// Those that this start took by a clock in doubt, each with when on the local clock.
     undated: BTreeMap<StandingId, Millis>,
     /// On the local clock.
@@ -386,6 +389,7 @@ impl PlansMut<'_> {
         let mut next = self.cx.mission_time() + MINUTE;
         if self.cx.has_looked_around() {
             next = Millis::MAX;
+            self.read_filed_redos();
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);
                 self.renew_repeats(standing);

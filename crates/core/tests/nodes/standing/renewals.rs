@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::Reply;
-use corvid_core::plan::PlanDef;
+use corvid_core::ledger::deeds::{Act, Deed};
+use corvid_core::plan::{PlanDef, TimeOfDay};
 use corvid_core::time::{HOUR, MINUTE};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -84,6 +85,8 @@ fn read_on(bench: &Bench, sol: u32) -> String {
     let plans = BTreeSet::from_iter(accepted.iter().map(|task| task.plan));
     assert_eq!((accepted.len(), plans.len()), (2, 1), "sol {sol}");
     assert_eq!(node.plans_named(&format!("daily-{sol}")), Vec::from_iter(plans));
+    let is_flagged = |it| bench.hosts.iter().any(|host| host.node.inspect(0).has_flag(&name(it)));
+    assert!(!accepted.iter().copied().any(is_flagged), "sol {sol} is flagged");
     let dataset = node.choose(&format!("map/{sol}/2"), None);
     assert!(dataset.is_ok_and(|it| !it.provisional()), "sol {sol}");
     assert_eq!(bench.accepted[accepted[0]].inputs[0].0, "table/1");
@@ -206,4 +209,76 @@ fn two_homes_that_know_different_revisions_have_one_plan_of_each_repeat_accepted
     pass(&mut bench, 3 * 24);
     let read = Vec::from_iter((13..=18).map(|sol| read_on(&bench, sol)));
     assert_eq!(read[3..], [&*right; 3]);
+}
+
+/// Submits a redo of the second table, and lets it finish.
+fn redo_second_table(bench: &mut Bench, tables: PlanId) -> PlanId {
+    let kin = bench.hosts[0].node.inspect(0).kin_to_redo(tables, &[]).unwrap();
+    let redo = kin.redo((tables, 1..2), "b", &[], Vec::new()).unwrap();
+    let id = bench.submit(0, redo.def());
+    pass(bench, 1);
+    id
+}
+
+/// Only sol 22 reads the second table.
+fn with_a_table_for_each_sol(start: Option<TimeOfDay>) -> (Bench, PlanId) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let blocks = ["table/12", "table/22"].map(|name| block(name, 1, &[], false));
+    let tables = bench.submit(0, &PlanDef { name: "tables".into(), ..plan(0..4, blocks.into()) });
+    let repeat =
+        Repeat { variable: "sol".into(), first: 12, period: SOL, start, ..Repeat::default() };
+    let draft = Draft::from_iter([block("map/{sol}", 1, &["table/{sol}/1"], false)]);
+    let daily = draft.into_standing("daily".into(), vec![], repeat, &bench.fleet).unwrap();
+    let daily = bench.submit(0, daily.def());
+    bench.hosts[0].node.note_deed(daily, Deed::new("", Act::Submit, &[]));
+    pass(&mut bench, 1);
+    (bench, tables)
+}
+
+fn restart_home_and_read_sol_22(bench: &mut Bench) -> String {
+    assert_eq!(maker(bench, "map/22/1"), None);
+    bench.restart(0, bench.hosts[0].disk.clone());
+    bench.link_all();
+    while maker(bench, "map/22/1").is_none() {
+        assert!(bench.now < 30 * SOL, "the repeat is never made");
+        pass(bench, 6);
+    }
+    input(bench, "map/22/1")
+}
+
+#[test]
+fn a_restarted_home_follows_a_redo_that_is_filed() {
+    let (mut bench, tables) = with_a_table_for_each_sol(None);
+    let redo = redo_second_table(&mut bench, tables);
+    while !bench.hosts[0].node.ledger().is_filed(ShardKey::Header(redo)) {
+        assert!(bench.now < 20 * SOL, "the redo is never filed");
+        pass(&mut bench, 1);
+    }
+    assert_eq!(restart_home_and_read_sol_22(&mut bench), "b/table/22/1");
+}
+
+#[test]
+fn a_restarted_home_follows_a_redo_from_before_the_first_repeat() {
+    let (mut bench, tables) = with_a_table_for_each_sol(Some(TimeOfDay::once(3 * SOL)));
+    redo_second_table(&mut bench, tables);
+    assert_eq!(restart_home_and_read_sol_22(&mut bench), "b/table/22/1");
+}
+
+#[test]
+fn what_a_lone_home_ran_of_the_old_plan_flags_no_result_of_the_new() {
+    for restarts in [false, true] {
+        let (mut bench, tables) = given();
+        pass(&mut bench, 22);
+        isolate(&mut bench, &[0]);
+        bench.command(1, Command::TakeOver(maker(&bench, "map/13/1").unwrap().plan)).unwrap();
+        let right = revise(&mut bench, 1, tables, "right");
+        pass(&mut bench, 12);
+        if restarts {
+            (0..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+        }
+        bench.link_all();
+        pass(&mut bench, 2);
+        assert_eq!(read_on(&bench, 13), right);
+    }
 }

@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::ids::{PlanId, TaskId};
+use crate::ledger::deeds::Act;
 use crate::node::access::PlansMut;
 use crate::node::context::Context;
 use crate::node::plans::Plans;
+use crate::node::plans::filed::Entry;
 use crate::plan::{Plan, Renewal, StandingId, Versions};
 use crate::time::{Millis, SOL};
 
@@ -38,7 +40,10 @@ impl Plans {
         // A planner who knew of a redo would have named it. The first repeat can begin a day after that.
         let since = self.standing.chain(schedule.standing).map_or(Millis::MAX, |chain| {
             let day = schedule.start.map_or(0, |it| it.day.min(SOL));
-            chain.beginning_of(schedule.first).saturating_sub(day).min(chain.noted)
+            let deeds = cx.ledger.deeds(PlanId(schedule.standing));
+            let submissions = deeds.filter(|it| it.act == Act::Submit).map(|it| it.at);
+            let latest = chain.beginning_of(schedule.first).saturating_sub(day).min(chain.noted);
+            submissions.fold(latest, Millis::min)
         });
         let read = earlier.def().renewal().into_iter().flat_map(|it| it.substitutes.iter());
         let read = read.filter(|(written, name)| !name.starts_with(&**written));
@@ -156,6 +161,30 @@ impl PlansMut<'_> {
             .extend(def.redone().map(|of| ((known.header.submitted, plan), of)));
         if def.redone().is_some() || def.revision().is_some() {
             self.plans.standing.review_soon();
+        }
+    }
+
+    /// The same for a plan that a start has found filed. A redo's names begin with its own.
+    pub(in crate::node::plans) fn note_filed_source(&mut self, plan: PlanId, entry: &Entry<'_>) {
+        let folder = format!("{}/", entry.header.name).into_bytes();
+        if entry.prefixes.iter().all(|it| it.starts_with(&folder) || folder.starts_with(it))
+            && let Some(first) = entry.prefixes.first()
+        {
+            self.plans
+                .standing
+                .unread
+                .push((plan, first.get(folder.len()..).unwrap_or(&[]).into()));
+        }
+    }
+
+    pub(super) fn read_filed_redos(&mut self) {
+        if self.plans.standing.chains.is_empty() {
+            return;
+        }
+        for (plan, redone) in std::mem::take(&mut self.plans.standing.unread) {
+            if self.plans.makers_under([&*redone]).iter().any(|&it| it != plan) {
+                self.note_source(plan);
+            }
         }
     }
 
