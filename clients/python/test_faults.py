@@ -15,6 +15,7 @@ from unittest import mock
 
 from corvid import Client, client
 
+ALL_READ = {"sealed": 0, "files": 0, "examples": [], "unchecked": 0, "coming": 0}
 FRAME = os.urandom(3_000_000)
 
 
@@ -91,9 +92,25 @@ class FaultTest(unittest.TestCase):
         done = {"tasks": 1, "progress": {"counts": {"accepted": 1, "skipped": 0}}}
         answers = [early, {"answer": "a@1"}]
         answers += [{"answer": {}}, early, {"answer": {}}, {"answer": done}]
+        answers += [early, {"answer": ALL_READ}]
         with mock.patch.object(Client, "call", side_effect=answers):
             self.assertEqual(self.faulty.latest("a"), "a@1")
             self.assertEqual(self.faulty.wait("p", latest=True)["tasks"], 1)
+
+    def test_a_wait_checks_the_folders_that_are_coming_and_warns_of_the_others(self):
+        done = {"tasks": 1, "counts": {"accepted": 1, "skipped": 0}}
+        elsewhere = ALL_READ | {"unchecked": 1}
+        arrived = ALL_READ | {"files": 1, "examples": ["rocks//8"]}
+
+        def wait(*unread):
+            answers = [{"answer": answer} for answer in (done, *unread)]
+            with mock.patch.object(Client, "call", side_effect=answers):
+                self.faulty.wait("p")
+
+        with self.assertRaisesRegex(RuntimeError, "rocks//8"):
+            wait(elsewhere | {"coming": 1}, arrived)
+        with self.assertWarnsRegex(UserWarning, "lacks 1 of the input folders"):
+            wait(elsewhere)
 
     def test_a_repeated_put_of_a_file_stores_the_same_bytes(self):
         file = io.BytesIO(FRAME)

@@ -9,6 +9,7 @@ import os
 import tempfile
 import time
 import tomllib
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, Self, cast
@@ -50,6 +51,8 @@ from corvid.upload import Upload
 
 FEED_WAIT_MS = 30_000
 RESTART_S = 60
+# How long the next folder may take to arrive, whose files are to be compared with a plan's ranges.
+ARRIVAL_S = 20
 # How long a node may be silent: until the call's `timeout` is up, within these bounds.
 LEAST_SILENCE_S, MOST_SILENCE_S = 10, 60
 # A node may be silent for longer while it syncs a large put, at no less than this rate.
@@ -321,10 +324,11 @@ class Client:
 
         Raises `TimeoutError`, or `RuntimeError` when the only tasks left are failed,
         disputed or cancelled, or depend on one that is. Unless you `allow_unread`, it also
-        does if sealed names or the files of a folder lie outside the plan's ranges.
+        does if sealed names or the files of a folder lie outside the plan's ranges, and warns
+        if this node lacks a folder.
         """
         node = self._within(timeout)
-        before = None
+        before, end = None, None if timeout is None else time.monotonic() + timeout
         for _ in _attempts(timeout, f"plan {plan} is not {until}"):
             query = {"plan": plan, "latest": latest}
             if view := node._unless_early("GET", "status", query):
@@ -344,9 +348,9 @@ class Client:
                 saved = counts["saved"] if until == "saved" else 0
                 left = status["tasks"] - counts["accepted"] - counts["skipped"] - saved
                 if left == 0:
-                    if allow_unread or node._has_read_all(plan, latest):
-                        break
-                    continue
+                    if not allow_unread:
+                        node._check_ranges(plan, latest, end)
+                    break
                 stopped = counts["failed"] + counts["disputed"] + counts["cancelled"]
                 # The failure of another plan's task changes no count of this one.
                 is_still, before = counts == before and not counts["unknown"], counts
@@ -358,18 +362,30 @@ class Client:
                         raise RuntimeError(f"plan {plan} cannot finish: {counts}")
         return status
 
-    def _has_read_all(self, plan: str, latest: bool) -> bool:
-        """False if the node cannot tell yet. Raises if the plan's ranges leave data out."""
-        query = {"plan": plan, "latest": latest}
-        if not (view := self._unless_early("GET", "unread", query)):
-            return False
-        unread = view["answer"]
-        if count := unread["sealed"] + unread["files"]:
-            raise RuntimeError(
-                f"plan {plan} is finished, but no task reads {count} of the names"
-                f" outside its ranges, such as {unread['examples'][0]}"
+    def _check_ranges(self, plan: str, latest: bool, end: float | None) -> None:
+        """Raises if they leave data out. It waits for the folders that are on their way."""
+        query, least, since = {"plan": plan, "latest": latest}, None, 0.0
+        timeout = None if end is None else end - time.monotonic()
+        for _ in _attempts(timeout, f"the ranges of plan {plan} are not checked"):
+            if not (view := self._unless_early("GET", "unread", query)):
+                continue
+            unread, now = view["answer"], time.monotonic()
+            if count := unread["sealed"] + unread["files"]:
+                raise RuntimeError(
+                    f"plan {plan} is finished, but no task reads {count} of the names"
+                    f" outside its ranges, such as {unread['examples'][0]}"
+                )
+            if least is None or unread["coming"] < least:
+                least, since = unread["coming"], now
+            is_late = now - since >= ARRIVAL_S or (end is not None and now >= end - 1)
+            if is_late or not unread["coming"]:
+                break
+        if count := unread["unchecked"]:
+            warnings.warn(
+                f"this node lacks {count} of the input folders of plan {plan}, and cannot"
+                " tell whether its ranges cover all their files; ask a node that has them",
+                stacklevel=3,
             )
-        return True
 
     def tasks(
         self,

@@ -1,5 +1,6 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use corvid_api::{
     Client, Code, Error, Figures, Holding, LatestQuery, Measured, Outlook, PlanQuery, PlanStatus,
@@ -8,6 +9,7 @@ use corvid_api::{
 use corvid_core::time::Millis;
 use corvid_formats::values::{show_duration, show_size};
 use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
 
 use crate::exit::Outcome;
 use crate::planner::output::{self, Table};
@@ -18,6 +20,8 @@ const HOLDERS_SHOWN: usize = 5;
 const DEEDS_SHOWN: usize = 5;
 /// The latest plans of a listing, for which it looks for unread data.
 const PLANS_SEARCHED: usize = 10;
+/// For all of them. One that reads from millions of sealed names takes several seconds.
+const SEARCH_TIME: Duration = Duration::from_secs(3);
 
 /// Show how far one plan, or every plan, has come
 #[derive(clap::Args)]
@@ -108,8 +112,17 @@ pub fn run(args: Args) -> Outcome {
         None => {
             let (view, mut notes) = (client.latest_plans(stale).await?, HashMap::new());
             let begun = view.answer.iter().rev().filter(|it| it.begins_in_s.is_none());
+            let end = Instant::now() + SEARCH_TIME;
             for plan in begun.take(PLANS_SEARCHED) {
-                let count = unread(client, plan, stale).await?.map_or(0, |it| it.count());
+                let Ok(found) = timeout_at(end, unread(client, plan, stale)).await else {
+                    let name = &plan.name;
+                    output.note(format!(
+                        "Unread data is not counted for {name} and the plans above it, as that \
+                         takes long; see `corvid status {name}`."
+                    ));
+                    break;
+                };
+                let count = found?.map_or(0, |it| it.count());
                 notes.extend((count > 0).then(|| (&plan.plan, format!("; {count} unread"))));
             }
             output.view(&view, |text, plans| {

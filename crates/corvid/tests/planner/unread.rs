@@ -1,5 +1,8 @@
 //! Data that lies outside a plan's ranges.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
 use serde_json::json;
 
 use crate::support::Basin;
@@ -23,7 +26,7 @@ fn sealed_names_before_in_and_past_a_range_fail_the_wait_until_some_plan_reads_t
     basin.run("r1", "wait p --timeout 60s").exits(1).says(told);
     basin.run("r1", "wait p --allow-unread").exits(0);
     basin.run("r1", "status p").exits(0).says(told);
-    basin.run("r1", "status").exits(0).says("3 unread");
+    basin.until("r1", "status", |it| it.mentions("3 unread")).exits(0);
     let status = basin.until("r2", "status p --json", |it| it.mentions("raw/sol-1/10")).json();
     assert_eq!(status["answer"]["unread"]["sealed"], 3);
 
@@ -77,4 +80,66 @@ fn the_files_of_a_folder_past_a_range_fail_the_wait() {
     let far = "each = { k = '0..1' }\ninputs = ['raw/far//{k}.txt']";
     basin.submit("r1", "far", &[("far/{k}", "copy", far)]).exits(0);
     basin.run("r1", "status far").exits(0).says("lacks 1 input folder");
+}
+
+#[test]
+fn a_task_that_is_cancelled_or_replaced_reads_nothing() {
+    let basin = Basin::of(2);
+    put_and_seal(&basin, "raw/", "0 1 2 3");
+    let frames = |range, more| format!("each = {{ f = '{range}' }}\ninputs = ['raw/{{f}}'{more}]");
+    basin.submit("r1", "p", &[("frame/{f}", "copy", &frames("0..1", ""))]).exits(0);
+    basin.submit("r1", "rest", &[("frame/{f}", "copy", &frames("2..3", ", 'never'"))]).exits(0);
+    basin.run("r1", "wait p --timeout 60s").exits(0);
+    basin.run("r1", "cancel rest frame/3").exits(0);
+    basin.run("r1", "wait p").exits(1).says("1 sealed name outside");
+
+    put_and_seal(&basin, "cam/", "0 1 2 3");
+    revise_gather(&basin, "cam/{0..3}", "");
+    basin.run("r1", "wait g --timeout 60s").exits(0);
+    revise_gather(&basin, "cam/{0..1}", "--revises g");
+    basin.run("r1", "wait g --latest --timeout 60s").exits(1).says("such as cam/2 and cam/3");
+    basin.run("r1", "wait g").exits(0);
+}
+
+fn revise_gather(basin: &Basin, input: &str, options: &str) {
+    let keys = "kind = 'sort'\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let text = format!("name = 'g'\n[[tasks]]\nname = 'all'\ninputs = ['{input}']\n{keys}");
+    basin.write("g.toml", text);
+    basin.run("r1", format!("submit g.toml {options}").trim()).exits(0);
+}
+
+#[test]
+fn a_revision_has_the_ranges_of_its_whole_file() {
+    let basin = Basin::of(2);
+    put_and_seal(&basin, "raw/", "0 1 2 3");
+    for (last, options) in [(1, ""), (2, " --revises p")] {
+        let rows = (0..=last).map(|f| format!("out/{f},copy,raw/{f},1s,1 kB,1h\n"));
+        let rows = String::from_iter(rows);
+        basin.write("p.csv", format!("name,kind,inputs,runtime,output_size,deadline\n{rows}"));
+        basin.run("r1", &format!("submit p.csv{options}")).exits(0);
+    }
+    basin.run("r1", "wait p@r1 --timeout 60s").exits(1).says("such as raw/3");
+}
+
+#[test]
+fn the_list_of_plans_does_not_wait_for_a_long_search() {
+    let basin = Basin::of(2);
+    basin.submit("r1", "p", &[("nap", "nap", "")]).exits(0);
+    let node = basin.fleet.node("r1").settings();
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, far) = (relay.local_addr().unwrap(), node.api_address().unwrap());
+    std::thread::spawn(move || {
+        let (mut near, mut far) = (relay.accept()?.0, TcpStream::connect(far)?);
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let mut bytes = [0; 4_096];
+        while let length @ 1.. = near.read(&mut bytes)? {
+            if !bytes.starts_with(b"GET /v1/unread") {
+                far.write_all(&bytes[..length])?;
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    let words = format!("status --api {address} --credential {}", node.api.credential.display());
+    basin.run("r1", &words).exits(0).says("PROGRESS").says("not counted for p and");
 }

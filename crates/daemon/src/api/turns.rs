@@ -35,6 +35,8 @@ pub struct Turns {
     pub small_plans: Lane,
     pub plan_threads: Lane,
     pub view_threads: Lane,
+    /// A search for unread data can take seconds, so only one at a time has one of those.
+    pub searches: Lane,
     pub batches: Budget,
     pub other_bodies: Budget,
     pub answers: Budget,
@@ -49,6 +51,7 @@ impl Default for Turns {
             small_plans: Lane::new(SMALL_PLAN_CALLS),
             plan_threads: Lane::new(PLAN_THREADS),
             view_threads: Lane::new(VIEW_THREADS),
+            searches: Lane::new(1),
             batches: Budget::new(BUDGET_BYTES),
             other_bodies: Budget::new(BUDGET_BYTES),
             answers: Budget::new(BUDGET_BYTES),

@@ -1,6 +1,7 @@
 //! Finding the sealed names and the files of folders that a plan's ranges leave out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Json;
@@ -16,12 +17,15 @@ use corvid_store::Store;
 use super::Api;
 use super::extract::Query;
 use super::parts::Part;
-use super::view::Answer;
+use super::view::{self, Answer};
+use crate::handle::INLINE_BYTES;
 
 /// Of sealed names, and of files.
 const EXAMPLES: usize = 3;
 /// Each may have its pack's manifest read from disk, on the node's thread.
 const FOLDERS_A_TURN: usize = 64;
+/// Looking at a name takes about as long as writing this much.
+const BYTES_A_NAME: u64 = 64;
 
 /// Find the data that a plan's ranges leave out
 ///
@@ -29,14 +33,24 @@ const FOLDERS_A_TURN: usize = 64;
 /// that varies among those, and that no task of any plan reads.
 #[utoipa::path(get, path = "/v1/unread", params(LatestQuery), responses((status = 200, body = View<Unread>)))]
 pub async fn unread(State(api): State<Api>, Query(query): Query<LatestQuery>) -> Answer<Unread> {
-    let (stale, scope) = (query.stale, api.scope(query).await?);
+    let (key, stale) = (query.plan.clone(), query.stale);
+    // A revision has only the tasks that it changes, and the ranges are those of its file.
+    let first = move |node: &Inspector| Ok(node.revised_by(view::find_plan(node, &key)?.id));
+    let first = api.view(stale, first).await?.0.answer;
+    let query = first.map_or(query, |id| LatestQuery { plan: id.to_string(), latest: true, stale });
+    let scope = api.scope(query).await?;
     let take = move |node: &Inspector| {
         let parts = scope.defined(node)?;
         let plans = parts.iter().filter_map(|part| part.plan.definition.as_ref());
-        Ok((plans.flat_map(|plan| node.seals_around(plan)).collect(), parts))
+        Ok((Vec::from_iter(plans.flat_map(|plan| node.seals_around(plan))), parts))
     };
-    let found = api.study(stale, take, |(seals, parts), _| Search::new(&parts, seals)).await?;
-    let View { as_of, answer: (mut search, folders) } = found;
+    let View { as_of, answer: (seals, parts) } = api.view(stale, take).await?.0;
+    let plans = parts.iter().filter_map(|part| part.plan.definition.as_ref());
+    let inputs =
+        plans.flat_map(|it| it.blocks()).map(|it| it.tasks.len() * it.input_count as usize);
+    let names = inputs.chain(seals.iter().map(|it| it.count() as usize)).sum::<usize>() as u64;
+    let begin = move || Search::new(&parts, seals);
+    let (mut search, folders) = api.search(names, begin).await;
     let mut folders = folders.into_iter().peekable();
     while folders.peek().is_some() {
         let (some, plan) = (Vec::from_iter(folders.by_ref().take(FOLDERS_A_TURN)), search.plan);
@@ -44,14 +58,23 @@ pub async fn unread(State(api): State<Api>, Query(query): Query<LatestQuery>) ->
             Vec::from_iter(some.into_iter().map(|it| (node.folder(plan, &it.0), it)))
         };
         let (found, store) = (api.inspect(find).await?, api.handle.store().clone());
-        search = api.advance(search, move |search| search.list(&store, found)).await;
+        let list = move || {
+            search.list(&store, found);
+            search
+        };
+        search = api.turns.view_threads.run(u64::MAX, list).await;
     }
-    if !search.is_over() {
+    if search.left() > 0 {
         for id in api.inspect(|node| node.plan_ids()).await? {
-            if search.is_over() {
+            if search.left() == 0 {
                 break;
-            } else if let Some(other) = api.inspect(move |node| node.plan(id).cloned()).await? {
-                search = api.advance(search, move |search| search.excuse(&other)).await;
+            } else if let Some(other) = api.inspect(move |node| node.reading_tasks(id)).await? {
+                let names = search.left() + u64::from(other.0.task_count());
+                let excuse = move || {
+                    search.excuse(&other);
+                    search
+                };
+                search = api.search(names, excuse).await;
             }
         }
     }
@@ -59,23 +82,29 @@ pub async fn unread(State(api): State<Api>, Query(query): Query<LatestQuery>) ->
 }
 
 impl Api {
-    async fn advance(
+    /// Takes work that looks at so many names. A little of it waits for nothing.
+    async fn search<T: Send + 'static>(
         &self,
-        mut search: Search,
-        step: impl FnOnce(&mut Search) + Send + 'static,
-    ) -> Search {
-        let work = move || {
-            step(&mut search);
-            search
+        names: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let bytes = names * BYTES_A_NAME;
+        let turn = if bytes > INLINE_BYTES { Some(self.turns.searches.turn().await) } else { None };
+        let in_turn = move || {
+            let _turn = turn;
+            work()
         };
-        self.turns.view_threads.run(u64::MAX, work).await
+        self.turns.view_threads.run(bytes, in_turn).await
     }
 }
+
+/// Some tasks of a plan, sorted.
+type Readers = (Arc<Plan>, Vec<Range<u32>>);
 
 /// What continues a range, and is not yet known to be read.
 struct Search {
     plan: PlanId,
-    own: Vec<Arc<Plan>>,
+    own: Vec<Readers>,
     /// By their seals' prefixes.
     names: BTreeMap<String, Vec<String>>,
     /// By their folders.
@@ -86,8 +115,9 @@ struct Search {
 impl Search {
     /// With the folders that have yet to be listed.
     fn new(parts: &[Part], seals: Vec<Shared<Seal>>) -> (Self, BTreeMap<String, Ranges>) {
-        let own = Vec::from_iter(parts.iter().filter_map(|it| it.plan.definition.clone()));
-        let tasks = Vec::from_iter(own.iter().zip(parts).map(|(plan, it)| (&**plan, &*it.tasks)));
+        let readers = |it: &Part| Some((it.plan.definition.clone()?, it.tasks.clone()));
+        let own = Vec::from_iter(parts.iter().filter_map(readers));
+        let tasks = Vec::from_iter(own.iter().map(|(plan, tasks)| (&**plan, &**tasks)));
         let prefixes = BTreeSet::from_iter(seals.iter().map(|seal| seal.prefix.clone()));
         let (ranges, mut read) = ranges_under(&tasks, &prefixes);
         let (mut names, mut outer) = (BTreeMap::new(), None::<&str>);
@@ -99,7 +129,9 @@ impl Search {
         });
         for seal in seals.iter().filter(|seal| read.remove(&*seal.prefix)) {
             let mut listed = seal.names().unwrap_or_default();
-            listed.retain(|name| !own.iter().any(|it| it.is_input(name)) && ranges.fit(name));
+            listed.retain(|name| {
+                !own.iter().any(|(it, tasks)| it.is_input_of(tasks, name)) && ranges.fit(name)
+            });
             names.extend((!listed.is_empty()).then(|| (seal.prefix.clone(), listed)));
         }
         let folders = ranges_in_folders(&tasks);
@@ -120,28 +152,28 @@ impl Search {
                 continue;
             };
             paths.retain(|path| ranges.fit(path));
-            self.own.iter().for_each(|plan| keep_unread(plan, &name, &mut paths));
+            self.own.iter().for_each(|own| keep_unread(own, &name, &mut paths));
             self.paths.extend((!paths.is_empty()).then_some((name, paths)));
         }
     }
 
-    /// Drops what this plan reads.
-    fn excuse(&mut self, plan: &Plan) {
+    /// Drops what these tasks read.
+    fn excuse(&mut self, readers @ (plan, tasks): &Readers) {
         self.names.retain(|prefix, names| {
             let agrees = |it: &[u8]| it.iter().zip(prefix.as_bytes()).all(|(a, b)| a == b);
             if plan.inputs_outline().prefixes().any(agrees) {
-                names.retain(|name| !plan.is_input(name));
+                names.retain(|name| !plan.is_input_of(tasks, name));
             }
             !names.is_empty()
         });
         self.paths.retain(|folder, paths| {
-            keep_unread(plan, folder, paths);
+            keep_unread(readers, folder, paths);
             !paths.is_empty()
         });
     }
 
-    fn is_over(&self) -> bool {
-        self.names.is_empty() && self.paths.is_empty()
+    fn left(&self) -> u64 {
+        self.names.values().chain(self.paths.values()).map(|it| it.len() as u64).sum()
     }
 
     fn into_answer(self) -> Unread {
@@ -161,8 +193,8 @@ impl Search {
 }
 
 /// A task that names a subfolder reads all in it. One that takes the whole folder is no part of a range.
-fn keep_unread(plan: &Plan, folder: &str, paths: &mut Vec<String>) {
-    let read = plan.files_read_in(folder);
+fn keep_unread((plan, tasks): &Readers, folder: &str, paths: &mut Vec<String>) {
+    let read = plan.files_read_in(tasks, folder);
     paths.retain(|path| {
         let ends = path.match_indices('/').map(|(at, _)| at).chain([path.len()]);
         !ends.into_iter().any(|end| read.contains(&path[..end]))

@@ -99,6 +99,10 @@ impl Seal {
         Self { count: names.len() as u32, prefix, packed: packed::pack(&names) }
     }
 
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
     pub fn packed_bytes(&self) -> usize {
         self.packed.len()
     }

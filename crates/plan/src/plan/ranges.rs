@@ -165,18 +165,25 @@ pub fn ranges_in_folders(tasks: &Tasks) -> BTreeMap<String, Ranges> {
 }
 
 impl Plan {
-    pub fn is_input(&self, name: &str) -> bool {
+    /// Whether any of these tasks reads the name. They must be sorted.
+    pub fn is_input_of(&self, among: &[Range<u32>], name: &str) -> bool {
         let mut is_input = false;
-        self.consumers(name, |_, _| is_input = true);
+        self.consumers(name, |tasks, _| is_input |= within(among, tasks).next().is_some());
         is_input
     }
 
-    /// The paths that any task names in that folder.
-    pub fn files_read_in(&self, folder: &str) -> FxHashSet<String> {
+    /// The paths that they name in that folder.
+    pub fn files_read_in(&self, among: &[Range<u32>], folder: &str) -> FxHashSet<String> {
         let mut paths = FxHashSet::default();
         self.consumers(folder, |tasks, position| {
-            paths.extend(tasks.filter_map(|task| self.file(task, position)));
+            paths.extend(within(among, tasks).filter_map(|task| self.file(task, position)));
         });
         paths
     }
+}
+
+fn within(sorted: &[Range<u32>], tasks: Range<u32>) -> impl Iterator<Item = u32> {
+    let rest = &sorted[sorted.partition_point(|it| it.end <= tasks.start)..];
+    let meeting = rest.iter().take_while(move |it| it.start < tasks.end);
+    meeting.flat_map(move |it| it.start.max(tasks.start)..it.end.min(tasks.end))
 }

@@ -1,6 +1,8 @@
 //! What is needed to find the data that a plan's ranges leave out.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
 use super::{Inspector, Stage};
 use crate::ids::{NameKey, PlanId, TaskId};
@@ -46,6 +48,21 @@ impl Inspector<'_> {
             None if !self.is_void(name) => Folder::Elsewhere,
             _ => Folder::None,
         }
+    }
+
+    /// The plan as it was first submitted, if this is a revision.
+    pub fn revised_by(&self, id: PlanId) -> Option<PlanId> {
+        Some(self.node.plans.first_of(id)).filter(|&first| first != id)
+    }
+
+    /// The plan, and those of its tasks that are neither replaced nor cancelled before their acceptance.
+    pub fn reading_tasks(&self, id: PlanId) -> Option<(Arc<Plan>, Vec<Range<u32>>)> {
+        let plan = self.plan(id)?.clone();
+        let (all, mut idle) = (0..plan.task_count(), self.replaced(id));
+        let cells = self.node.cx.ledger.tasks(id, all.clone());
+        let stopped = cells.filter(|(tasks, it)| !tasks.is_empty() && it.cancelled() && !it.closed);
+        idle.extend(stopped.map(|(tasks, _)| tasks));
+        Some((plan, idle.gaps(&all).collect()))
     }
 
     /// Those in memory come first, and then the filed ones from the latest back.
