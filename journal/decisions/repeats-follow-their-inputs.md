@@ -44,6 +44,7 @@ The tester is a model. On real nodes, revisions and redos at a repeat's beginnin
 | fault | cure |
 | --- | --- |
 | A cut-off node ran the old plan, and every result of the new one then read as flagged, in 4 runs of 4. The ledger had no flag, so the tests passed: a read compared the bytes on its own shelf | A result of an outvoted plan counts as refused |
+| What was built on the new plan's results read as outdated or withdrawn, since the trace went by name from the old plan | A cause reaches no other plan through an outvoted one. The trace is redone when a vote brings that back |
 | `wait` and `get --follow` on the old id exited 1. `cancel` on it exited 0, and the task ran | The old id means the plan that took its place |
 | A restarted home missed a filed redo of an input that differs from repeat to repeat | Once there is a standing plan, it reads the filed plans whose names have a redo's form. A mark on their cards would have changed the disk format |
 | It also missed one given over a day before the first repeat, since it dated the standing plan by its own start | It takes the date from the record of the submission |

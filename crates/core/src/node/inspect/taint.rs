@@ -48,6 +48,8 @@ pub struct Taint {
     /// How many plans and disputes over raw data it covers. A start only ever learns of more.
     plans: usize,
     disputes: usize,
+    /// The same for the turns of rivalry.
+    turns: usize,
     has_causes: bool,
     /// The ledger's version up to which it is known to hold.
     checked: AtomicU64,
@@ -82,6 +84,8 @@ pub struct Untraced {
     submitted: BTreeMap<PlanId, Millis>,
     /// Each plan with those that stand for the same file.
     rivals: BTreeSet<(PlanId, PlanId)>,
+    outvoted: BTreeSet<PlanId>,
+    turns: usize,
     new_plans: Option<NewPlans>,
     version: u64,
 }
@@ -118,6 +122,7 @@ impl Taint {
     pub fn covers(&self, asked: &Untraced) -> bool {
         self.checked.load(Relaxed) >= asked.version
             && self.disputes >= asked.disputes
+            && self.turns >= asked.turns
             && self.plans >= asked.plans.len()
             && asked.new_plans.as_ref().is_none_or(|new| new.are_in(self.outdating()))
     }
@@ -176,7 +181,9 @@ impl<'a> Inspector<'a> {
         let has_causes = disputes > 0
             || taint.has_causes
             || batches.iter().any(|(batch, runs)| Marked::of(*batch, runs).has_causes());
-        let new_plan = has_causes && node.plans.len() != taint.plans || new_plans.is_some();
+        let turns = node.plans.turns_of_rivalry();
+        let new_plan = has_causes && (node.plans.len(), turns) != (taint.plans, taint.turns)
+            || new_plans.is_some();
         if batches.is_empty() && twins.is_empty() && disputes == taint.disputes && !new_plan {
             taint.checked.store(ledger.version(), Relaxed);
             return None;
@@ -191,6 +198,8 @@ impl<'a> Inspector<'a> {
             bound: node.names.rolls().bound_names().take_while(|_| has_causes).collect(),
             disputes,
             rivals: self.rivals_of(plans.keys().copied()),
+            outvoted: node.plans.outvoted_rivals(),
+            turns,
             submitted: plans.keys().map(|id| (*id, node.plans[id].header.submitted)).collect(),
             plans,
             new_plans,
@@ -254,7 +263,7 @@ impl Untraced {
         let mut twins = self.earlier.twins.clone();
         twins.extend(self.twins.clone());
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
-        let graph = Graph::new(&self.plans, &marked);
+        let graph = Graph::new(&self.plans, &marked, &self.outvoted);
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
                 let indices = those(marks).iter().cloned().flatten();
@@ -317,6 +326,7 @@ impl Untraced {
             outdating,
             plans,
             disputes,
+            turns: self.turns,
             has_causes,
             checked,
         }

@@ -81,6 +81,15 @@ impl Plans {
         self.outvoted_by(plan).is_some()
     }
 
+    pub fn outvoted_rivals(&self) -> BTreeSet<PlanId> {
+        self.rivals.of.keys().copied().filter(|&it| self.is_outvoted(it)).collect()
+    }
+
+    /// It grows whenever those may have changed, other than by a new plan.
+    pub fn turns_of_rivalry(&self) -> usize {
+        self.rivals.backed.len() + self.rivals.carried.len()
+    }
+
     /// If the plan is outvoted, the winner's tasks that have the names of these.
     pub(super) fn counterparts(
         &self,

@@ -1,10 +1,12 @@
 //! The input of a standing plan is revised or redone.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::Reply;
 use corvid_core::ledger::deeds::{Act, Deed};
+use corvid_core::node::inspect::Taint;
 use corvid_core::plan::{PlanDef, TimeOfDay};
 use corvid_core::time::{HOUR, MINUTE};
 use rand::rngs::StdRng;
@@ -281,4 +283,61 @@ fn what_a_lone_home_ran_of_the_old_plan_flags_no_result_of_the_new() {
         pass(&mut bench, 2);
         assert_eq!(read_on(&bench, 13), right);
     }
+}
+
+/// Submits a plan that reads the second map of sol 13.
+fn atlas(bench: &mut Bench) -> TaskId {
+    let blocks = vec![block("atlas", 1, &["map/13/2"], false)];
+    let plan = bench.submit(0, &PlanDef { name: "atlas".into(), ..plan(0..4, blocks) });
+    TaskId { plan, index: 0 }
+}
+
+/// Whether it is withdrawn, and outdated. An earlier trace is brought up to date, and must agree with a fresh one.
+fn validity(bench: &Bench, kept: &mut Arc<Taint>, task: TaskId) -> (bool, bool) {
+    let node = bench.hosts[0].node.inspect(0);
+    if let Some(untraced) = node.outdates(kept) {
+        *kept = Arc::new(untraced.trace());
+    }
+    assert_eq!(kept.validity(task), node.taint().validity(task));
+    (kept.validity(task).withdrawn, kept.validity(task).outdated.is_some())
+}
+
+#[test]
+fn what_the_old_plan_of_a_repeat_would_have_read_taints_no_reader_of_the_new() {
+    for is_withdrawn in [false, true] {
+        let (mut bench, tables) = given();
+        let (atlas, mut kept) = (atlas(&mut bench), Arc::default());
+        if is_withdrawn {
+            let order = Order::Withdraw { reason: "wrong".into(), successor: None };
+            let tasks = Vec::from_iter(Some(1..2));
+            bench.command(0, Command::Order { plan: tables, tasks, order }).unwrap();
+            assert_eq!(validity(&bench, &mut kept, atlas), (true, false));
+            redo_second_table(&mut bench, tables);
+        } else {
+            revise(&mut bench, 0, tables, "right");
+        }
+        pass(&mut bench, 26);
+        assert_ne!(read_on(&bench, 13), "table/2");
+        let atlas = bench.hosts[0].node.inspect(0).latest("atlas/1").unwrap();
+        assert!(is_accepted(&bench, &atlas), "{atlas} reads {}", input(&bench, &atlas));
+        let atlas = maker(&bench, &atlas).unwrap();
+        assert_eq!(validity(&bench, &mut kept, atlas), (false, false));
+    }
+}
+
+#[test]
+fn the_readers_of_a_repeat_are_outdated_once_its_old_plan_turns_out_to_have_won() {
+    let (mut bench, tables) = given();
+    pass(&mut bench, 22);
+    isolate(&mut bench, &[0]);
+    revise(&mut bench, 0, tables, "right");
+    pass(&mut bench, 12);
+    let (atlas, mut kept) = (atlas(&mut bench), Arc::default());
+    assert_eq!(validity(&bench, &mut kept, atlas), (false, false));
+    bench.link_all();
+    while (1..NODES).any(|node| bench.deliver(node, 0) | bench.deliver(0, node)) {
+        validity(&bench, &mut kept, atlas);
+    }
+    bench.drain();
+    assert_eq!(validity(&bench, &mut kept, atlas), (false, true));
 }

@@ -15,6 +15,8 @@ use crate::time::{Millis, SECOND};
 pub(super) struct Graph<'a> {
     plans: &'a BTreeMap<PlanId, Arc<Plan>>,
     marked: &'a BTreeMap<BatchId, Marked>,
+    /// What these read reaches no other plan, since their names mean a rival's results.
+    outvoted: &'a BTreeSet<PlanId>,
     readers: Prefixes,
     makers: Prefixes,
     /// For each plan, its editions and the revisions that replace any of its tasks.
@@ -25,6 +27,7 @@ impl<'a> Graph<'a> {
     pub fn new(
         plans: &'a BTreeMap<PlanId, Arc<Plan>>,
         marked: &'a BTreeMap<BatchId, Marked>,
+        outvoted: &'a BTreeSet<PlanId>,
     ) -> Self {
         let (mut readers, mut makers) = (Prefixes::default(), Prefixes::default());
         let mut derived = BTreeMap::<_, Vec<_>>::new();
@@ -36,7 +39,7 @@ impl<'a> Graph<'a> {
                 derived.entry(source).or_default().push(id);
             }
         }
-        Self { plans, marked, readers, makers, derived }
+        Self { plans, marked, outvoted, readers, makers, derived }
     }
 
     pub fn is(&self, task: TaskId, those: fn(&Marked) -> &Vec<Range<u32>>) -> bool {
@@ -95,7 +98,7 @@ impl<'a> Graph<'a> {
             let are_alike = is_filed(a.max(b), a.min(b)) && !(is_decided(a) && is_decided(b));
             a == b || is_filed(a.min(b), a.max(b)) || are_alike
         };
-        let mut is_skipped = false;
+        let (mut is_skipped, mut within) = (false, None);
         loop {
             let mut reach = |tasks: Range<TaskId>| {
                 let gaps = Vec::from_iter(reached.gaps(&tasks));
@@ -105,7 +108,8 @@ impl<'a> Graph<'a> {
             let own = |plan| Some(TaskId { plan, index: self.plans.get(&plan)?.producer(&name)? });
             // Nothing stands on a task that was skipped.
             if !is_skipped {
-                for plan in BTreeSet::from_iter(self.readers.above(name.as_bytes())) {
+                let readers = self.readers.above(name.as_bytes());
+                for plan in BTreeSet::from_iter(readers.filter(|&it| within.unwrap_or(it) == it)) {
                     self.plans[&plan].consumers(&name, |readers, _| {
                         // A plan that makes the name too reads its own result.
                         if own(plan).is_none_or(|own| maker.is_some_and(|it| are_equal(it, own))) {
@@ -113,7 +117,7 @@ impl<'a> Graph<'a> {
                         }
                     });
                 }
-                if let Some(task) = maker.filter(|_| !twins.is_empty()) {
+                if let Some(task) = maker.filter(|_| !twins.is_empty() && within.is_none()) {
                     let others = BTreeSet::from_iter(self.makers.above(name.as_bytes()));
                     let others = others.into_iter().filter(|&it| it != task.plan).filter_map(own);
                     others.filter(|&it| are_equal(task, it)).for_each(|it| reach(alone(it)));
@@ -126,6 +130,7 @@ impl<'a> Graph<'a> {
                 unfollowed.push(tasks);
             }
             is_skipped = self.is(task, |it| &it.skipped);
+            within = self.outvoted.get(&task.plan).copied();
             (maker, name) = (Some(task), self.plans[&task.plan].name(task.index));
         }
     }

@@ -1,7 +1,7 @@
 //! Which tasks revisions have replaced, and which are built on those. A revision takes along only the
 //! readers that its node knew of, that follow the name, and that were neither cancelled nor withdrawn.
 //!
-//! That depends on the plans alone. So when some come, only they and those downstream are traced again.
+//! That depends on the plans alone, and on which are outvoted. So when that changes, only they and those downstream are traced again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,6 +26,9 @@ pub(super) struct Outdating {
     /// Those that it covers, and the same by their inputs.
     plans: BTreeSet<PlanId>,
     readers: Prefixes,
+    /// What these read reaches no other plan. They are as of so many turns of rivalry.
+    outvoted: BTreeSet<PlanId>,
+    turns: usize,
 }
 
 impl Outdating {
@@ -43,6 +46,8 @@ pub(super) struct NewPlans {
     /// All of these, and those that tell how their inputs stand.
     plans: BTreeMap<PlanId, Arc<Plan>>,
     rivals: BTreeSet<(PlanId, PlanId)>,
+    outvoted: BTreeSet<PlanId>,
+    turns: usize,
 }
 
 /// Finds the few plans that bear on one, since a question to [`Versions`] goes through all of its plans.
@@ -91,15 +96,17 @@ fn all_of(plan: PlanId) -> Range<TaskId> {
 impl Inspector<'_> {
     pub(super) fn new_plans(&self, known: &Outdating) -> Option<NewPlans> {
         let plans = &self.node.plans;
-        if !plans.has_revisions() || plans.len() <= known.plans.len() {
+        let turns = plans.turns_of_rivalry();
+        if !plans.has_revisions() || plans.len() <= known.plans.len() && turns == known.turns {
             return None;
         }
         let ids = plans.in_memory().map(|(id, _)| id).chain(plans.filed.ids());
         let new = BTreeSet::from_iter(ids.filter(|id| !known.plans.contains(id)).copied());
+        let outvoted = plans.outvoted_rivals();
         let (touched, around) = if known.plans.is_empty() {
             (new.clone(), Vec::new())
         } else {
-            self.reach(&new, known)
+            self.reach(&(&new | &(&outvoted ^ &known.outvoted)), known)
         };
         let needed = new.iter().chain(&touched).chain(&around);
         Some(NewPlans {
@@ -107,6 +114,8 @@ impl Inspector<'_> {
             rivals: self.rivals_of(touched.iter().chain(&around).copied()),
             new,
             touched,
+            outvoted,
+            turns,
         })
     }
 
@@ -153,12 +162,13 @@ impl Inspector<'_> {
 
 impl NewPlans {
     pub fn are_in(&self, traced: &Outdating) -> bool {
-        self.new.is_subset(&traced.plans)
+        self.new.is_subset(&traced.plans) && self.turns <= traced.turns
     }
 
     pub fn trace(&self, earlier: &Outdating) -> Outdating {
         let mut traced = Outdating { has_begun: true, ..earlier.clone() };
         traced.plans.extend(&self.new);
+        (traced.outvoted, traced.turns) = (self.outvoted.clone(), self.turns);
         for (&id, plan) in self.plans.iter().filter(|it| self.new.contains(it.0)) {
             traced.cover(id, plan);
         }
@@ -243,7 +253,9 @@ impl NewPlans {
                 let cause_for =
                     |reader| cause.unwrap_or(Outdated { input: source, reader, is_named: false });
                 let is_version = maker.plain_name(source.index) != name;
-                for id in BTreeSet::from_iter(readers.above(name.as_bytes())) {
+                let is_confined = cause.is_some() && self.outvoted.contains(&source.plan);
+                let may_read = |id: &PlanId| !is_confined || *id == source.plan;
+                for id in BTreeSet::from_iter(readers.above(name.as_bytes()).filter(may_read)) {
                     let plan = &self.plans[&id];
                     // No revision gives an edition's tag to an input.
                     let is_edition = maker.def().edition().is_some() && id != source.plan;
