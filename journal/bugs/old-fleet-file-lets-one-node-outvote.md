@@ -13,8 +13,9 @@
 **Fix.** The plan's `nodes` still do at once. Otherwise each node that knows of the mismatch, and whose own file allows no second host, says so in the task's cell.
 The run is marked once every node that is left has. Files only move forward, so when the first of them spoke, no file in the fleet allowed a second host.
 The word is a `SeeDeadEnd` vote under `TermId::NONE`, which counts in no term and needs no new format. If a node stays away until the deadline, the task fails.
+Nodes that are in touch are waited for even then: at first a late or retried task was given up on before their words had come.
 
 **Argued, and not built.** A majority of the witnesses can have an old file. A digest of the file in each profile would not do either, since news that a node is up can outrun its profile.
 
 **Tests.** `a_bystander_with_an_old_fleet_file_lets_no_node_settle_its_own_runs`, `nor_does_an_old_fleet_file_on_the_node_itself`,
-`a_node_settles_its_own_runs_if_every_fleet_file_allows_no_other` and the two after it, in crates/core/tests/nodes/unsure.rs.
+`a_node_settles_its_own_runs_if_every_fleet_file_allows_no_other` and the three after it, in crates/core/tests/nodes/unsure.rs.

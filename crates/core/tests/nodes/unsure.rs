@@ -367,6 +367,16 @@ fn a_node_settles_its_own_runs_if_every_fleet_file_allows_no_other() {
 }
 
 #[test]
+fn also_when_they_differ_after_the_deadline() {
+    let (mut bench, task) = tied_by_its_kind();
+    bench.run_until(|it| it.now > 4 * HOUR);
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
 fn but_the_task_fails_at_its_deadline_if_one_node_has_yet_to_say_so() {
     let (mut bench, task) = tied_by_its_kind();
     (0..NODES).for_each(|node| bench.cut(node, 4));

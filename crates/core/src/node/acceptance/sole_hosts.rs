@@ -12,6 +12,10 @@ use crate::ledger::BatchId;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
 use crate::node::plans::{Known, due};
+use crate::time::{MINUTE, Millis};
+
+/// The word of a node that was heard of so lately is waited for even after the deadline.
+const IN_TOUCH: Millis = 15 * MINUTE;
 
 impl AcceptanceMut<'_> {
     pub(super) fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
@@ -68,7 +72,18 @@ impl AcceptanceMut<'_> {
         let is_alone = |index| {
             cell.has_word_of(maker) || self.is_only_able(maker, known, TaskId { plan, index })
         };
-        due(&known.header, known.plan.block(tasks.start), Some(cell)) < self.cx.mission_time()
+        let block = known.plan.block(tasks.start);
+        let will_say = |node| {
+            self.cx.is_retired(node)
+                || cell.votes.contains(&cell.word_of_one_host(node))
+                || self.cx.clocks.silence(node, self.cx.now) < IN_TOUCH
+        };
+        let may_be_marked = || {
+            self.cx.hosts(block.demand(&self.cx.fleet)).eq([maker])
+                && self.cx.fleet.ids().all(will_say)
+        };
+        due(&known.header, block, Some(cell)) < self.cx.mission_time()
+            && !may_be_marked()
             && cell
                 .results()
                 .all(|run| run.marks.has(Marks::SAVED) && run.marks.has(Marks::GROUNDED))
