@@ -28,6 +28,8 @@ A writer is waited for 2 s, since a child that has yet to `exec` holds its paren
 Nothing shows a writer that closes the file and pauses for longer. NFS and SMB were not tried. The tests are in crates/corvid/tests/planner/data/feeding.rs.
 
 `--number` keeps a list on disk. A file's place in the sorted folder changes when old files go, and the node forgets the attributes of data that has left it.
+A tester that is a model found that blank lines, spaces or bare carriage returns in the list renumbered files, and that a line which a full disk had cut short took a number. A power cut in that write can still skip one.
+Another user's files whose times lay ahead were each watched for a further 10 s, one after another.
 
 ## Closed input
 

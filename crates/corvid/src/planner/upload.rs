@@ -8,7 +8,6 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
@@ -19,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use walkdir::WalkDir;
 
+use self::writers::Rest;
 use super::output;
 use crate::exit::OrBadInput;
 
@@ -77,7 +77,7 @@ fn leads_to_closed_stdin(path: &Path) -> io::Result<bool> {
 
 pub enum Source {
     Stdin,
-    File(PathBuf),
+    File(PathBuf, Rest),
     Folder(PathBuf),
 }
 
@@ -86,12 +86,12 @@ impl Source {
         match path {
             _ if path == "-" => Self::Stdin,
             _ if path.is_dir() => Self::Folder(path.to_owned()),
-            _ => Self::File(path.to_owned()),
+            _ => Self::File(path.to_owned(), Rest::NAMED),
         }
     }
 
     fn size(&self) -> Option<u64> {
-        let Self::File(path) = self else { return None };
+        let Self::File(path, _) = self else { return None };
         path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len())
     }
 
@@ -100,7 +100,7 @@ impl Source {
         let left = |stdin: Redirected| stdin.file.metadata().ok()?.len().checked_sub(stdin.offset);
         match self {
             Self::Stdin => Redirected::stdin().and_then(left).unwrap_or(0),
-            Self::File(_) => self.size().unwrap_or(0),
+            Self::File(..) => self.size().unwrap_or(0),
             Self::Folder(path) => {
                 let entries = WalkDir::new(path).into_iter().flatten().flat_map(|it| it.metadata());
                 entries
@@ -114,7 +114,7 @@ impl Source {
     fn check_is_open(&self) -> anyhow::Result<()> {
         let is_closed = match self {
             Self::Stdin => is_stdin_closed(),
-            Self::File(path) => is_stdin_closed() && leads_to_closed_stdin(path)?,
+            Self::File(path, _) => is_stdin_closed() && leads_to_closed_stdin(path)?,
             Self::Folder(_) => false,
         };
         ensure!(
@@ -127,7 +127,7 @@ impl Source {
     fn is_read_once(&self) -> bool {
         match self {
             Self::Stdin => Redirected::stdin().is_none(),
-            Self::File(path) => path.metadata().is_ok_and(|file| !file.is_file()),
+            Self::File(path, _) => path.metadata().is_ok_and(|file| !file.is_file()),
             Self::Folder(_) => false,
         }
     }
@@ -146,7 +146,7 @@ impl Source {
         let hash = self.write_hashed(sink)?;
         let name = match self {
             Self::Stdin => Path::new("standard input"),
-            Self::File(path) | Self::Folder(path) => path,
+            Self::File(path, _) | Self::Folder(path) => path,
         };
         ensure!(
             before == (self.stamp(), hash),
@@ -156,20 +156,19 @@ impl Source {
         Ok(hash)
     }
 
-    /// Whoever names one file knows it to be whole, so only its writers count.
     fn check_is_finished(&self) -> anyhow::Result<()> {
         let is_read_only = || fcntl_getfl(io::stdin()).is_ok_and(|it| !it.contains(OFlags::RDWR));
         let (paths, rest) = match self {
             Self::Stdin => {
-                (Vec::from_iter(is_read_only().then(|| "/dev/stdin".into())), Duration::ZERO)
+                (Vec::from_iter(is_read_only().then(|| "/dev/stdin".into())), Rest::NAMED)
             }
-            Self::File(path) => (vec![path.clone()], Duration::ZERO),
+            Self::File(path, rest) => (vec![path.clone()], *rest),
             Self::Folder(path) => {
                 let entries = WalkDir::new(path)
                     .into_iter()
                     .flatten()
                     .filter(|it| !it.file_type().is_symlink());
-                (entries.map(|it| it.into_path()).collect(), writers::REST)
+                (entries.map(|it| it.into_path()).collect(), Rest::FOUND)
             }
         };
         let entries =
@@ -189,7 +188,7 @@ impl Source {
             Self::Stdin => Vec::from_iter(
                 Redirected::stdin().and_then(|stdin| stdin.file.metadata().ok()).map(stamp),
             ),
-            Self::File(path) | Self::Folder(path) => stamps(path),
+            Self::File(path, _) | Self::Folder(path) => stamps(path),
         }
     }
 
@@ -211,7 +210,7 @@ impl Source {
                 };
                 copied.context("standard input")?;
             }
-            Self::File(path) => {
+            Self::File(path, _) => {
                 let copied = File::open(path).and_then(|mut file| io::copy(&mut file, sink));
                 copied.with_context(|| format!("cannot read {}", path.display()))?;
             }
@@ -337,7 +336,7 @@ mod tests {
         ];
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("frame");
-        for source in [Source::File(path.clone()), Source::Folder(dir.path().into())] {
+        for source in [Source::File(path.clone(), Rest::NAMED), Source::Folder(dir.path().into())] {
             for (number, change) in changes.into_iter().enumerate() {
                 fs::write(&path, vec![1; SIZE as usize]).unwrap();
                 let file = || File::options().write(true).open(&path).unwrap();

@@ -12,7 +12,7 @@ use corvid_tree::{Stamp, stamp};
 use super::Report;
 use super::numbering::Numbering;
 use crate::exit::{Exit, OrBadInput};
-use crate::planner::upload::writers::{REST, are_finished, stamp_of};
+use crate::planner::upload::writers::{Rest, are_finished, stamp_of};
 use crate::planner::upload::{Source, upload};
 use crate::planner::{self, output};
 
@@ -72,7 +72,7 @@ impl Folder {
         let bar = output::count_bar(puts.len() as u64);
         let (mut batched, mut batch, mut batch_bytes, count) = (vec![], vec![], 0, puts.len());
         for (position, (file, new)) in puts.into_iter().enumerate() {
-            let (source, mut bytes) = (Source::File(file.path.clone()), Vec::new());
+            let (source, mut bytes) = (Source::File(file.path.clone(), Rest::NONE), Vec::new());
             let outcome = match file.stamp.0 {
                 // It may have been taken up again while the others were put.
                 _ if stamp_of(&file.path) != Some(file.stamp) => Err(anyhow::anyhow!("it changed")),
@@ -171,7 +171,8 @@ impl Folder {
 }
 
 async fn finished(files: Vec<Found>) -> anyhow::Result<Vec<bool>> {
-    let judge =
-        move || are_finished(&Vec::from_iter(files.iter().map(|it| (&*it.path, it.stamp))), REST);
+    let judge = move || {
+        are_finished(&Vec::from_iter(files.iter().map(|it| (&*it.path, it.stamp))), Rest::FOUND)
+    };
     Ok(tokio::task::spawn_blocking(judge).await?)
 }

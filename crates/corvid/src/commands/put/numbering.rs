@@ -10,7 +10,8 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
-/// The list has a line for each number, from 0: the path of its files without their extension.
+/// The list has a line for each number, from 0: the path of its files without their extension. Blank lines
+/// and the spaces around a line do not count, so a path that has such spaces stands between slashes.
 pub struct Numbering {
     list: File,
     numbers: HashMap<String, usize>,
@@ -26,7 +27,8 @@ impl Numbering {
         let mut text = String::new();
         list.read_to_string(&mut text)?;
         let mut numbers = HashMap::new();
-        for (number, stem) in text.trim_start_matches('\u{feff}').lines().enumerate() {
+        let lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim);
+        for (number, stem) in lines.filter(|it| !it.is_empty()).enumerate() {
             ensure!(numbers.insert(stem.to_owned(), number).is_none(), "it has {stem:?} twice");
         }
         let is_ended = text.is_empty() || text.ends_with('\n');
@@ -37,15 +39,21 @@ impl Numbering {
     pub fn name(&mut self, file: &str) -> String {
         let length = Path::new(file).extension().map_or(0, |it| it.len() + 1);
         let ((stem, extension), next) = (file.split_at(file.len() - length), self.numbers.len());
-        let number = self.numbers.entry(stem.to_owned()).or_insert_with(|| {
-            self.unwritten.extend([stem, "\n"]);
+        let line = if stem.trim() == stem { stem.to_owned() } else { format!("/{stem}/") };
+        let number = self.numbers.entry(line).or_insert_with_key(|line| {
+            self.unwritten.extend([line, "\n"]);
             next
         });
         format!("{number}{extension}")
     }
 
     pub fn sync(&mut self) -> std::io::Result<()> {
-        self.list.write_all(std::mem::take(&mut self.unwritten).as_bytes())?;
+        let length = self.list.metadata()?.len();
+        if let Err(error) = self.list.write_all(std::mem::take(&mut self.unwritten).as_bytes()) {
+            // A part of a line would take a number.
+            self.list.set_len(length)?;
+            return Err(error);
+        }
         self.list.sync_data()
     }
 }

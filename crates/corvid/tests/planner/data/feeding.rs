@@ -91,3 +91,55 @@ fn a_followed_folder_is_numbered_alike_in_every_run() {
     assert_eq!(basin.run("r1", "ls --json").names(), names);
     assert_eq!(basin.read("camera/list"), "09.15\n09.40\n08.00\n");
 }
+
+#[test]
+fn a_list_that_an_editor_has_saved_gives_the_same_numbers() {
+    let basin = Basin::of(1);
+    for file in ["a", "b", " c "] {
+        basin.write(&format!("camera/{file}.img"), file);
+    }
+    let lists = ["b\na", "b\ra\r", "\u{feff}b \r\na\t\r\n", "\nb\n \na\n\n\n"];
+    for (k, list) in lists.into_iter().enumerate() {
+        basin.write("list", list);
+        for _ in 0..2 {
+            basin.run("r1", &format!("put {k} camera --each --number list")).exits(0);
+        }
+        let files = [0, 1, 2].map(|it| basin.run("r1", &format!("get {k}/{it}.img")).out);
+        assert_eq!(files, ["b", "a", " c "], "{list:?}");
+        assert_eq!(basin.run("r1", &format!("ls {k}/ --json")).names().len(), 3);
+    }
+}
+
+/// Puts the folder `camera` under a wrapper, and gives the exit code.
+fn put_under(basin: &Basin, wrapper: &[&str]) -> Option<i32> {
+    let mut put = Command::new(wrapper[0]);
+    put.args(&wrapper[1..]).arg(env!("CARGO_BIN_EXE_corvid"));
+    put.args("put raw camera --each --number list --node".split(' '));
+    put.arg(basin.fleet.node("r1").dir()).current_dir(basin.path(""));
+    put.output().unwrap().status.code()
+}
+
+#[test]
+fn a_list_that_cannot_grow_skips_no_number() {
+    let basin = Basin::of(1);
+    basin.write("camera/first-frame.img", "pixels");
+    let full = ["sh", "-c", "trap '' XFSZ; exec prlimit --fsize=5 \"$@\"", "sh"];
+    assert_ne!(put_under(&basin, &full), Some(0));
+    basin.run("r1", "put raw camera --each --number list").exits(0);
+    assert_eq!(basin.run("r1", "ls --json").names(), ["raw/0.img"]);
+}
+
+#[test]
+fn another_users_files_are_watched_together_though_their_times_lie_ahead() {
+    let basin = Basin::of(1);
+    let mut are_foreign = true;
+    for file in (0..30).map(|k| format!("camera/{k}.img")) {
+        basin.write(&file, &file);
+        let tomorrow = SystemTime::now() + Duration::from_secs(86_400);
+        File::open(basin.path(&file)).unwrap().set_modified(tomorrow).unwrap();
+        are_foreign &= std::os::unix::fs::chown(basin.path(&file), Some(65534), None).is_ok();
+    }
+    // One after another they would take five minutes. Only root can set this up.
+    let wrapper = ["timeout", "100", "setpriv", "--bounding-set=-lease", "--inh-caps=-lease"];
+    assert_eq!(put_under(&basin, &wrapper[..if are_foreign { 5 } else { 2 }]), Some(0));
+}
