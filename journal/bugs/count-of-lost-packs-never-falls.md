@@ -16,4 +16,4 @@ Such a pack that was never saved counts only while a task still lacks a result t
 **Raw data that is put again.** A pack stops counting once some node's search for its names has found them all. A node that has the pack's page checks its names, 64 packs a turn, and then posts one as found.
 Posting all as sought would put millions of names on every node after the loss of two landers. `nor_does_one_whose_raw_data_is_put_again` and the test after it failed before.
 
-**What stays.** If no survivor knows a pack's names, none can tell that they were put again, so it counts for good. So does a pack of accepted results.
+**What stays.** If no survivor knows a pack's names, none can tell that they were put again, so it counts for good. So does a pack of accepted results. A second reader finds both right: the first is as far as anybody knows, and a revision or redo makes other names, while those that were lost stay lost.

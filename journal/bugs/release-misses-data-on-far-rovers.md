@@ -21,4 +21,6 @@ after its timeout, and a revision spares what might not be made again. It replac
 
 **Tests.** The five in crates/core/tests/nodes/names/later.rs fail if the name decides.
 
-**Cost.** A revision on a node that never had a deleted result reads it as it is. Its reader is then found stuck, and a second revision makes it again.
+**Open.** A revision on a node that never had a deleted result reads it as it is. Its reader is then found stuck, and a second revision makes it again. 0.6.0 needed only one, since it went by the name.
+`known_issue_so_does_one_on_a_node_that_never_had_it` is expected to fail. A second reader found no exact test for such a node: the option above says nothing once the maker has made any later pack, and to run the task
+on a mere doubt replaces good results again. It would take a fact in the task's cell, or a search before the revision is drafted. A plan's home has had its results, and is not affected.

@@ -24,4 +24,7 @@ Until it has heard a peer's clocks, such a start tells only its own in a session
 **Not covered.** Starts from before this format are still ranked by age among themselves.
 
 **If its wall clock also stood still,** the second witness is the least lag among the clocks of its first news, if those are two or more. Taking the greater of the two estimates was proposed, but a wall clock that jumps would then age all news.
-`so_it_does_if_the_sleepers_wall_clock_stood_still` was the expected failure. If the first peer slept as long, the news still stays too young.
+`so_it_does_if_the_sleepers_wall_clock_stood_still` was the expected failure.
+
+**Open.** If the first peer slept as long, and its wall clock stood still too, the news stays too young. `known_issue_and_if_its_first_peer_slept_as_long` is expected to fail.
+By reading, weighing later messages too does not help: they carry the dead node's own clock back, whose lag is nil, and to leave that out would let one slow letter age all news.

@@ -5,6 +5,7 @@ use corvid_core::io::{Command, Event, Order, Sealing};
 use corvid_core::plan::BlockDef;
 
 use crate::bench::Bench;
+use crate::known_issues::isolate;
 use crate::{block, plan};
 
 fn chain(nodes: &[usize]) -> Bench {
@@ -81,4 +82,25 @@ fn data_that_is_stranded_behind_a_rover_that_keeps_none_of_it_is_compared() {
     assert!((0..3).any(|_| bench.run_until(is_flagged)));
     let keepers = bench.hosts[5].node.inspect(0).datasets("raw/1")[0].keepers.clone();
     assert!(keepers.iter().all(|it| it.0 >= 4), "it was not stranded");
+}
+
+#[test]
+fn so_is_data_whose_keepers_own_lander_has_gone() {
+    for is_retired in [false, true] {
+        let mut bench = chain(&[2, 0, 3, 4, 5, 1, 0, 1, 4]);
+        isolate(&mut bench, 1);
+        if is_retired {
+            bench.command(0, Command::Retire(NodeId(1))).unwrap();
+        }
+        bench.put(2, "raw/1", "one");
+        bench.run_until(|_| false);
+        for full in [0, 3] {
+            bench.handle(full, Event::Disk { metadata_bytes: 0, free_bytes: 100_000_000 });
+        }
+        bench.put_sized(5, "raw/1", "other", 200_000_000).unwrap();
+        let has_flag =
+            |bench: &Bench, node: usize| bench.hosts[node].node.inspect(0).has_flag("raw/1");
+        let is_flagged = |bench: &Bench| has_flag(bench, 0) && has_flag(bench, 5);
+        assert!((0..3).any(|_| bench.run_until(is_flagged)), "retired: {is_retired}");
+    }
 }

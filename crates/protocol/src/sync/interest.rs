@@ -30,6 +30,7 @@ pub struct Interest {
     me: NodeId,
     /// The fleet's rovers.
     rovers: NodeSet,
+    retired: NodeSet,
     /// Plans that it has heard of and not taken.
     foreign: BTreeSet<PlanId>,
     /// The ledger may give cause to grow.
@@ -86,8 +87,9 @@ fn is_nearby(header: &Header, local: &NodeSet, near: &NodeSet) -> bool {
 
 impl Interest {
     pub fn new(me: NodeId) -> Self {
-        let (scope, steps, rovers, foreign) = Default::default();
-        let mut interest = Self { scope, steps, me, rovers, foreign, stale: false, carrier: None };
+        let (scope, steps, rovers, retired, foreign) = Default::default();
+        let mut interest =
+            Self { scope, steps, me, rovers, retired, foreign, stale: false, carrier: None };
         interest.meet(me);
         interest
     }
@@ -177,7 +179,7 @@ impl Interest {
     pub fn serve(&mut self, peer: &Scope) {
         if peer.ferries
             && self.may_yet_ferry()
-            && peer.near.iter().all(|it| self.rovers.contains(it))
+            && peer.near.iter().all(|it| self.rovers.contains(it) || self.retired.contains(it))
         {
             self.ferry();
         }
@@ -213,6 +215,7 @@ impl Interest {
                 self.foreign.insert(plan);
                 self.stale = true;
             }
+            ShardKey::Retired => self.stale = true,
             ShardKey::Profile(node) => {
                 self.stale |=
                     self.is_local(node) || self.may_yet_ferry() && !self.rovers.contains(node);
@@ -256,6 +259,7 @@ impl Interest {
     }
 
     fn look_around(&mut self, ledger: &Ledger) {
+        self.retired = ledger.retired().map(|(node, _)| node).collect();
         // Its own profile remembers the meetings of earlier starts.
         for node in neighbours(ledger, self.me) {
             self.meet(node);

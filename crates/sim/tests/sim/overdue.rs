@@ -181,6 +181,27 @@ fn so_it_does_if_the_sleepers_wall_clock_stood_still() {
     sleep_with_the_last_news(-60 * HOUR as i64);
 }
 
+#[test]
+#[should_panic(expected = "its sleep is left out")]
+fn known_issue_and_if_its_first_peer_slept_as_long() {
+    let (mut world, [sleeper, dead]) = linked(Script::new()).unwrap();
+    let (all, [other]) = (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["rover-2"]));
+    world.cut_all(&all);
+    world.connect_all(&[sleeper, other, dead], FAST);
+    world.inject(dead, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * HOUR).unwrap();
+    world.inject(dead, FaultKind::Destroy);
+    for rover in [sleeper, other] {
+        world.inject(rover, FaultKind::Crash { lasting: 60 * HOUR });
+        world.inject(rover, FaultKind::ClockJump { by_ms: -60 * HOUR as i64 });
+    }
+    world.run_for(61 * HOUR).unwrap();
+    world.cut_all(&all);
+    world.connect_all(&all, FAST);
+    world.run_for(HOUR).unwrap();
+    assert!(hours_unheard(&world, dead).iter().all(|&it| it >= 60), "its sleep is left out");
+}
+
 fn sleep_with_the_last_news(by_ms: i64) {
     let (mut world, [sleeper, dead]) = linked(Script::new()).unwrap();
     let all = Vec::from_iter(world.scenario().fleet.ids());

@@ -123,3 +123,33 @@ fn a_revision_on_a_node_without_a_copy_keeps_a_later_result() {
     pass(&mut bench, 4);
     assert_eq!(bench.accepted.len(), 3, "only the reader runs again");
 }
+
+/// The plan's result `x/1` is released and deleted, and its reader is then revised on that node.
+fn revise_the_reader_of_a_deleted_result(node: usize) {
+    let mut bench = Bench::new();
+    bench.link_among(0..ROVER);
+    let blocks = |arg: &str| {
+        let reader = BlockDef { args: vec![arg.into()], ..block("y", 1, &["x/1"], false) };
+        plan(0..4, vec![near(0, block("x", 1, &[], false)), near(0, reader)])
+    };
+    let id = bench.submit(0, &blocks("wrong"));
+    assert!(bench.run_until(|it| it.finals.len() == 2));
+    let prefixes = vec!["x/".into(), "y/".into()];
+    bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+    bench.link_all();
+    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("x/1").is_none())));
+    pass(&mut bench, 1);
+    bench.hosts[node].node.revise(bench.now, id, blocks("right")).unwrap();
+    assert!(bench.run_until(|it| it.accepted.len() == 4), "the input is not made again");
+}
+
+#[test]
+fn a_revision_on_the_home_makes_a_deleted_input_again() {
+    revise_the_reader_of_a_deleted_result(0);
+}
+
+#[test]
+#[should_panic(expected = "the input is not made again")]
+fn known_issue_so_does_one_on_a_node_that_never_had_it() {
+    revise_the_reader_of_a_deleted_result(ROVER);
+}
