@@ -19,7 +19,7 @@ All were weighed by argument, and only the last was built. It had been [turned d
 - A renewal is numbered like a pack, under a third id of its start. So a release's horizon says which renewals it had heard of, with no new field and no clock.
 - A mark ends only the renewals that its keeper knew. A marked pack with another is rescued, as for a late pin.
 
-A keeper confirms a renewal if it has the bytes. One confirmation makes the put saved, and the node keeps its copy until it has two.
+A keeper confirms a renewal once it has read its copy from the disk. One confirmation makes the put saved, and the node keeps its copy until it has two.
 If the pack has left the node, the bytes wait in an open pack that is then deleted. The book notes a put's priority and attributes, so that only a true repeat is taken for one.
 
 **A wrong guess.** A counter for each pack seemed enough. But a restored disk rewinds it, and an old release then covers a new put. Numbers must belong to a start.
@@ -30,10 +30,21 @@ If the pack has left the node, the bytes wait in an open pack that is then delet
 
 - A renewal covers its whole pack. If a known release covers another item of it, the put is copied once instead. A release that crosses the renewal misses those other items, and must be given again.
 - Repeated data reads `local`, and cannot be evicted, until a keeper answers. A neighbour that is no keeper does not save it.
-- A keeper confirms without reading its copy. Rot that nobody has found is left to the scrub.
-- Each renewed pack is a run of its own in the ledger, and is never spent.
+- Each keeper reads the whole pack for each repeat, one pack at a time. Repeats that come meanwhile share the next reading.
+- Each renewed pack is a run of its own in the ledger, and is never spent. If a mark crosses the renewal, its series is never filed.
 - A restart closes the open pack of data that had left, so that is sent once more.
+
+**What a second reader found.** A tester that is a model wrote scripted cases, and 3,000 random orders of puts, releases, cuts, restarts and full disks.
+
+| Fault | Fix |
+| --- | --- |
+| A keeper confirmed without reading. With both copies rotten, real nodes deleted the good bytes of the repeat, and the data was lost | The reading. Sending the bytes again is what renewals are there to avoid |
+| Two rovers confirmed, unaware that two landers had taken their tokens. They then evicted on those tokens, and the landers had deleted on an earlier release. The data was lost. Only a scripted case found it | A node that has confirmed answers for the repeat as its maker does: it deletes only on keepers that have confirmed too, and rescues a marked pack |
+| In 35 orders the repeat went on in a new pack, but the marked one spoke for it once that had left, so it never read `saved` | A marked pack gives way to any other of the name |
+| Later releases left out a renewal whose pack was marked, so the deleted data never read as released | Such a pack counts as unreleased |
+
+The audit does not model renewals. The swarm only checks at its end that each put after the last release is on some node.
 
 **Deleted:** the two messages that asked after an unsaved pack, the set of packs that no peer could have, and the refusal of a third unsaved copy.
 
-**Tests.** crates/core/tests/nodes/puts/renewals.rs.
+**Tests.** crates/core/tests/nodes/puts/renewals.rs and crossings.rs, and `a_repeated_put_replaces_the_copies_that_have_rotted_on_its_keepers` on real nodes.

@@ -652,6 +652,26 @@ async fn a_put_replaces_a_copy_that_has_rotted() {
 }
 
 #[tokio::test]
+async fn a_repeated_put_replaces_the_copies_that_have_rotted_on_its_keepers() {
+    let Basin { fleet, _dir } = basin("40 MB", 2, quick()).await;
+    let (rover, landers) = (fleet.node("rover"), ["lander-1", "lander-2"].map(|it| fleet.node(it)));
+    let (client, all) = (rover.client().await.unwrap(), names("a", 1));
+    put(&client, &all[0], 20 * MB).await.unwrap();
+    until("it makes room", async || put(&client, "raw/b", 20 * MB).await.is_ok()).await;
+    until("it is gone", async || count(rover, |it| matches!(it, Event::Dropped(_))) == 1).await;
+    for lander in landers {
+        flip_a_bit_of(lander, &all[0]);
+    }
+    until("it is taken", async || put(&client, &all[0], 20 * MB).await.is_ok()).await;
+    for lander in landers {
+        until("it finds the rot", async || log(lander).contains("are missing or wrong")).await;
+    }
+    for lander in landers {
+        until_it_has(lander, &all, 20 * MB).await;
+    }
+}
+
+#[tokio::test]
 async fn the_scrub_finds_rot_that_nobody_reads_and_the_copy_is_replaced() {
     let options = Options { time_scale: 20_000.0, ..Options::new(CORVID) };
     let Basin { fleet, _dir } = basin("1 GB", 1, options).await;

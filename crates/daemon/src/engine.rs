@@ -223,6 +223,7 @@ impl Engine {
             }
             Effect::Mail(effect) => return self.office.carry_out(effect),
             Effect::Rate(question) => self.jobs.rate(*question),
+            Effect::Check(pack) => self.jobs.check(pack),
             Effect::Stop(job) => self.jobs.stop(job),
             Effect::Suspend(job) => self.jobs.suspend(job),
             Effect::Resume(job) => self.jobs.resume(job),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use corvid_core::ids::JobId;
+use corvid_core::ids::{JobId, PackId};
 use corvid_core::io::screen::Question;
 use corvid_core::io::{Event, Job, Yield};
 use corvid_core::pack::EMPTY_RESULT;
@@ -176,6 +176,14 @@ impl Jobs {
                 (question.task, question.finding.extent.blob.size, handle.store().clone());
             let priority = on_disk(size, move || screening::rate(&store, &question)).await;
             handle.tell(Event::Rated(task, priority));
+        });
+    }
+
+    pub fn check(&self, pack: PackId) {
+        let handle = self.handle.clone();
+        self.runtime.spawn(async move {
+            let is_sound = crate::scrub::is_sound(handle.store().clone(), pack).await;
+            handle.tell(Event::Checked { is_sound });
         });
     }
 

@@ -14,7 +14,7 @@ use corvid_core::time::{MINUTE, Millis};
 use corvid_core::vault::PackSet;
 use corvid_store::{CHUNK_BYTES, Error, Reader, SCRUB_PLACE, Store};
 
-use crate::handle::{Handle, on_disk};
+use crate::handle::{Handle, next_chunk, on_disk};
 
 /// A pass takes the fleet's `scrub`, unless that is more real reading than these limits allow.
 const MAX_BYTES_PER_SECOND: f64 = 32e6;
@@ -52,6 +52,18 @@ pub async fn run(handle: Handle) {
             // A pass that finds nothing to read uses up the turn.
             credit = if read == 0 { credit.min(0.0) } else { credit - read as f64 };
             left -= read;
+        }
+    }
+}
+
+/// Reads one pack out of its turn.
+pub async fn is_sound(store: Store, pack: PackId) -> bool {
+    let opened = on_disk(u64::MAX, move || store.read_pack_from_disk(pack)).await;
+    let Ok(mut reader) = opened else { return false };
+    loop {
+        match next_chunk(reader, CHUNK_BYTES).await {
+            Ok((rest, _)) if rest.remaining() > 0 => reader = rest,
+            outcome => return outcome.is_ok(),
         }
     }
 }

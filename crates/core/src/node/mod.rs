@@ -139,6 +139,7 @@ impl Node {
             }
             Event::Read(name) => self.storage_mut().note_read_by_client(name),
             Event::Rotten(pack) => self.storage_mut().lose_pack(pack),
+            Event::Checked { is_sound } => self.storage_mut().pack_checked(is_sound),
             Event::NoInodes(packs) => self.storage_mut().clear_files(packs),
             Event::Staged(bytes) => self.storage_mut().note_staged(bytes),
             Event::Disk { metadata_bytes, free_bytes } => {

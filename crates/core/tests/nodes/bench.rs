@@ -57,6 +57,8 @@ pub struct Bench {
     pub final_notices: usize,
     /// `drain` leaves jobs running.
     pub slow_jobs: bool,
+    /// What every reading of a pack finds. With `None` it never ends.
+    pub is_sound: Option<bool>,
     /// The nodes whose runs are unsure.
     pub unsure: BTreeSet<usize>,
     /// For the nodes that start from now on.
@@ -108,6 +110,7 @@ impl Bench {
             finals,
             delivered: Vec::new(),
             final_notices: 0,
+            is_sound: Some(true),
             slow_jobs,
             unsure,
             limits: SizeLimits::REAL,
@@ -342,6 +345,7 @@ impl Bench {
                 _ => {}
             }
         }
+        let is_reading = step.effects.iter().any(|it| matches!(it, Effect::Check(_)));
         for effect in step.effects {
             match effect {
                 Effect::Send(to, message) => {
@@ -359,6 +363,9 @@ impl Bench {
                 // A job that is told to stop may finish first, and here it always does.
                 _ => {}
             }
+        }
+        if let Some(is_sound) = self.is_sound.filter(|_| is_reading) {
+            self.handle(index, Event::Checked { is_sound });
         }
     }
 

@@ -1,5 +1,6 @@
 //! Putting the same bytes again, beside releases that the node may not have heard of.
 
+mod crossings;
 mod renewals;
 
 use corvid_core::ids::TaskId;

@@ -238,8 +238,9 @@ impl PackCell {
         self.is_unswept() || self.kept_by(node)
     }
 
+    /// A repeat that outlived the mark has yet to be released, so later releases must hear of it.
     pub fn is_released_or_spent(&self) -> bool {
-        self.released || self.spent
+        self.released && self.standing_renewals().next().is_none() || self.spent
     }
 
     pub fn arrival(&self, node: NodeId) -> Option<Arrived> {
@@ -300,7 +301,7 @@ impl PackCell {
         silent: impl Fn(NodeId) -> bool,
     ) -> Option<[NodeId; 2]> {
         let is_other = |keeper| keeper != node || Bug::EvictOnStaleCount.is_planted();
-        let counts = |keeper| !silent(keeper) && self.is_confirmed_to(node, keeper);
+        let counts = |keeper| !silent(keeper) && self.relieves(node, keeper);
         let mut others = self.keepers().filter(|&keeper| is_other(keeper) && counts(keeper));
         (!self.is_unswept()).then_some([others.next()?, others.next()?])
     }

@@ -75,6 +75,7 @@ pub enum Stimulus {
     JobEnds(JobId),
     JobMetRot(JobId, PackId),
     OutputSynced(Event),
+    Check(PackId),
     Scrub,
     MeasureDisk,
 }
@@ -197,6 +198,13 @@ impl World {
                 self.report_rot(id, pack);
                 self.handle(id, Event::Aborted(job));
             }
+            Stimulus::Check(pack) => {
+                let is_sound = !self.hosts[id].disk.is_rotten(pack);
+                if !is_sound {
+                    self.report_rot(id, pack);
+                }
+                self.handle(id, Event::Checked { is_sound });
+            }
             Stimulus::Scrub => self.scrub(id),
             Stimulus::MeasureDisk => {
                 let metadata_bytes = self.hosts[id].disk.measure_metadata();
@@ -313,6 +321,7 @@ impl World {
             Effect::Mail(effect) => self.carry_out_mail(id, effect),
             Effect::Run(job) => self.start_job(id, job),
             Effect::Rate(question) => self.rate(id, *question),
+            Effect::Check(pack) => self.later(id, 1, Stimulus::Check(pack)),
             Effect::Stop(job) => self.stop_job(id, job),
             Effect::Suspend(job) => self.suspend_job(id, job),
             Effect::Resume(job) => self.resume_job(id, job),

@@ -70,13 +70,18 @@ impl Inspector<'_> {
         let (cx, mut puts) = (&self.node.cx, Vec::new());
         for (pack, bytes) in cx.book.raw(name) {
             let birth = cx.book.page(pack).and_then(|page| page.born(name)).unwrap_or(pack);
-            let kin = cx.book.kin(name, birth);
-            let is_released = |&it: &_| self.node.storage.releases().dooms(cx, name, it);
-            if birth.start.node == cx.me && !kin.iter().any(is_released) {
+            if birth.start.node == cx.me {
+                let kin = cx.book.kin(name, birth);
                 let copies = |&it: &_| Some(cx.live_keepers(cx.ledger.pack(it)?).count());
                 let best = kin.into_iter().max_by_key(copies).filter(|it| copies(it).is_some());
+                let best = best.filter(|&it| !self.node.storage.dooms(cx, name, it, Some(birth)));
                 puts.extend(best.map(|best| (best, bytes)));
             }
+        }
+        // A repeat whose pack proved to be marked has gone on in a new one.
+        let is_unmarked = |put: &(PackId, _)| cx.ledger.pack(put.0).is_some_and(|it| !it.released);
+        if puts.iter().any(is_unmarked) {
+            puts.retain(is_unmarked);
         }
         puts
     }

@@ -80,7 +80,7 @@ impl StorageMut<'_> {
         let is_awaited = (self.storage.addressees(self.cx, pack).into_iter())
             .any(|node| cell.was_denied_to(node) && !self.cx.is_retired(node));
         let me = self.cx.me;
-        let has_answered_for_it = cell.is_renewed_by(me) || cell.kept_by(me);
+        let has_answered_for_it = cell.is_answered_for_by(me) || cell.kept_by(me);
         let is_renewed = has_answered_for_it
             && cell.standing_renewals().next().is_some()
             && pack.items.iter().any(|item| !self.storage.dooms_item(self.cx, item, pack.id));

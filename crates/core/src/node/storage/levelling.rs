@@ -53,7 +53,7 @@ impl StorageMut<'_> {
             && lot.len() < limits.backlog_packs
             && let Some(pack) = packs.next()
         {
-            let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.is_released_or_spent());
+            let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.released && !cell.spent);
             let cell = cell.filter(|cell| cell.kept_by(self.cx.me) && !cell.kept_by(peer));
             let cell = cell.filter(|cell| cramped.iter().any(|&node| cell.kept_by(node)));
             let stored = cell.and_then(|_| shelf.get(pack));

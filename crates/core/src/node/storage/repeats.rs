@@ -5,8 +5,11 @@
 //! *standby*: an open pack that is then deleted. If the pack proves to be marked or short of a keeper, or
 //! the node restarts, the standby is closed and travels like any pack.
 
+mod confirming;
+
 use rustc_hash::FxHashMap;
 
+use self::confirming::Checks;
 use super::Storage;
 use super::packing::Stream;
 use crate::book::Fact;
@@ -25,6 +28,7 @@ pub struct Repeats {
     renewals: u32,
     /// For the packs that were asked about since the releases had that rank, whether none covers an item.
     untouched: (u32, FxHashMap<PackId, bool>),
+    checks: Checks,
 }
 
 /// What a put takes.
@@ -194,11 +198,7 @@ impl StorageMut<'_> {
 
     /// Takes a renewed pack whose tokens have changed. It need not be here.
     pub(super) fn review_renewed(&mut self, pack: PackId) {
-        let cell = self.cx.ledger.pack(pack).filter(|_| self.storage.shelf.has(pack));
-        if let Some(fact) = cell.and_then(|cell| cell.confirm(self.cx.me)) {
-            self.cx.ledger.add_to_pack(pack, fact);
-            self.cx.push_soon();
-        }
+        self.confirm_renewals(pack);
         self.storage.doubt_reclaimable(pack);
         self.review_standby(pack);
     }

@@ -114,6 +114,7 @@ impl StorageMut<'_> {
         self.count_awaited_results();
         self.shed_tokens();
         self.review_standbys();
+        self.retry_checks();
         self.review_holds();
         self.declare_spent();
         self.evict_spent_copies();

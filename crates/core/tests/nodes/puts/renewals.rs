@@ -11,24 +11,24 @@ use super::{ROVER, is_kept_in_the_end, is_unsaved, put_again, release_on};
 use crate::bench::{Bench, NODES};
 use crate::known_issues::isolate;
 
-fn pass(bench: &mut Bench) {
+pub fn pass(bench: &mut Bench) {
     for _ in 0..24 {
         bench.wait(5 * MINUTE);
         bench.drain();
     }
 }
 
-fn squeeze(bench: &mut Bench, node: usize) {
+pub fn squeeze(bench: &mut Bench, node: usize) {
     for free_bytes in [0, 10_000_000_000] {
         bench.handle(node, Event::Disk { metadata_bytes: 0, free_bytes });
     }
 }
 
-fn has(bench: &Bench, node: usize) -> bool {
+pub fn has(bench: &Bench, node: usize) -> bool {
     bench.hosts[node].node.locate("raw/1").is_some()
 }
 
-fn packs(bench: &Bench) -> BTreeSet<PackId> {
+pub fn packs(bench: &Bench) -> BTreeSet<PackId> {
     let copies = bench.hosts.iter().flat_map(|host| host.node.inspect(0).copies("raw/1"));
     copies.map(|copy| copy.extent.pack).collect()
 }
@@ -46,7 +46,7 @@ fn drained(is_cached: bool) -> Bench {
     bench
 }
 
-fn is_saved(bench: &Bench) -> bool {
+pub fn is_saved(bench: &Bench) -> bool {
     match has(bench, ROVER) {
         true => !is_unsaved(bench),
         false => bench.hosts[ROVER].node.inspect(0).saved_elsewhere("raw/1").is_some(),
@@ -106,6 +106,24 @@ fn a_repeat_outlives_a_release_that_had_not_heard_of_it_but_not_the_next() {
         assert!(bench.hosts.iter().all(|it| !it.node.inspect(0).is_released("raw/1")));
         release_on(&mut bench, 1);
         assert!(bench.run_until(|it| packs(it).is_empty()), "case {case}");
+    }
+}
+
+#[test]
+fn a_repeat_keeps_its_bytes_until_the_keepers_have_read_theirs() {
+    for found in [Some(false), None] {
+        let mut bench = drained(false);
+        bench.is_sound = found;
+        put_again(&mut bench);
+        pass(&mut bench);
+        assert!(has(&bench, ROVER) && !is_saved(&bench));
+        bench.is_sound = Some(true);
+        for lander in (0..2).filter(|_| found.is_none()) {
+            bench.restart(lander, bench.hosts[lander].disk.clone());
+        }
+        bench.link_all();
+        pass(&mut bench);
+        assert!(!has(&bench, ROVER) && is_saved(&bench), "{found:?}");
     }
 }
 

@@ -18,7 +18,7 @@ pub struct Renewal {
     pub id: PackId,
     /// A keeper has marked the pack on a release that covers this too.
     pub(super) is_ended: bool,
-    /// The keepers that have heard of it while they had the bytes, in order.
+    /// The keepers that have read their copy since they heard of it, in order.
     confirmed_by: SmallVec<[NodeId; 2]>,
 }
 
@@ -60,6 +60,23 @@ impl PackCell {
         let confirmed = |it: &Renewal| Renewal { confirmed_by: [node][..].into(), ..it.clone() };
         let fact = Self { renewals: open.map(confirmed).collect(), ..Self::default() };
         (!fact.renewals.is_empty() && self.kept_by(node) && !self.released).then_some(fact)
+    }
+
+    /// The standing renewals that `node` has given or confirmed.
+    fn answered_by(&self, node: NodeId) -> impl Iterator<Item = &Renewal> {
+        let standing = self.standing_renewals();
+        standing.filter(move |it| it.id.start.node == node || it.confirmed_by.contains(&node))
+    }
+
+    /// Whether a repeated put may count on the copy of `node`, though others have since taken the tokens.
+    pub fn is_answered_for_by(&self, node: NodeId) -> bool {
+        self.answered_by(node).next().is_some()
+    }
+
+    /// Whether the keeper answers for all the repeats that `node` does. If not, it may delete its copy
+    /// on a release that came before them.
+    pub(super) fn relieves(&self, node: NodeId, keeper: NodeId) -> bool {
+        self.answered_by(node).all(|it| it.confirmed_by.contains(&keeper))
     }
 
     /// Whether the keeper's token also stands for every put that `node` has repeated.
