@@ -1,13 +1,17 @@
 # `*` in the working folder matches a folder that the program did not make
 
-**Open.** It came with [the absolute path of the output](../decisions/the-outputs-name.md), whose page has the options.
+**Fixed, but for two rare cases.** It came with [the absolute path of the output](../decisions/the-outputs-name.md), whose page has the options.
 
 **Cause.** The manual of 0.6.0 told scripts to write `out=$PWD/$1`. With an absolute `$1`, that leads somewhere only if the working folder has an entry named like the path's
-first part. So it holds `proc/self/fd/997`, a link, if the command has `{output}`. `cat *` then fails, and `tar c *` packs four entries more.
+first part. So it held `proc/self/fd/997`, a link. `cat *` then failed, and `tar c *` packed four entries more.
 
-**An attempt that was undone.** The path began with `/..`, so that the link could lie beside the working folder. SQLite 3.40 then opened no such file, and
-[a script that cuts the path at its first dot](climbing-path-leaves-scratch-folder.md) was left with the root.
+**Fix.** Only a program that joins paths gets the link, and no try counts that has listed it. `commands::the_working_folder_lists_only_what_the_program_made` shows that.
 
-**The cure** is to drop the link in a release that no longer serves `$PWD/$1`.
+**Open.**
 
-`known_issues::the_link_for_joined_paths_shows_in_the_working_folder` shows it.
+- A program that joins in other words, hides the error and ends well leaves no trace, so what it wrote there is lost. The kernel reports no failed lookup.
+- One that joins and lists gets a path that begins with `/..`. SQLite 3.40 opens no such file, and [a cut at a dot](climbing-path-leaves-scratch-folder.md) leaves the root.
+
+**The cure** for both is to answer listings in the warden, or to stop serving `$PWD/$1` in some release.
+
+`known_issues::a_joined_path_fails_unseen_if_nothing_tells_of_it` shows the first, and `known_issues::a_program_that_joins_and_lists_gets_a_path_with_dots` the second.

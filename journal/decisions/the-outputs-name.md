@@ -13,22 +13,32 @@ Five things are wanted of its path. Each has a script in tests/bugs or a test th
 | A mount at a fixed place, and a link (argued) | Yes | Yes | Yes | No | No |
 | `../../(past the root)/…` (built for 0.6.0) | Yes | Yes | No | No | Yes |
 | `/../proc/self/fd/997/…` (built) | Yes | Yes | No | Yes | Yes |
-| **`/proc/self/fd/997/…`, and a link** | Yes | Yes | Yes | Yes | No |
+| `/proc/self/fd/997/…`, and a link (built) | Yes | Yes | Yes | Yes | No |
+| **`/proc/self/fd/997/…`, and those two only on need** | Yes | No, at first | Yes | Yes | Yes |
 
 No path has all five. One that survives a `cd` and being joined to `$PWD` either begins with `..`, or begins with a name that the working folder has.
 
 I first took the dots for the smaller harm, and landed `/../proc` for commands with a bare `{output}`. That was wrong twice. SQLite 3.40 resolves paths itself, and refuses one that climbs past the root.
-And `rm -rf "$cache/${1%%.*}"` then deletes the whole cache. [An entry too many in `*`](../bugs/link-in-working-folder.md) loses nothing.
+And `rm -rf "$cache/${1%%.*}"` then deletes the whole cache.
+The link for all was wrong too. A second model found that `echo *`, `find` and `tar c *` gave other bytes than by hand, in silence, and that `mkdir proc` failed.
 
-These ways to hide the link lost by argument:
+**So a program gets only what it needs.** Few join paths, and they can be told, whereas every `python3 -m` lists its folder.
+
+1. The working folder is empty, and the path is plain.
+2. The link is there from the start if the command or its script has `$PWD/$1`, `$(pwd)/$1` or `cwd()`. It is there in a second try if the first has made the folders of a joined path, or has named one in its log.
+3. If a try with the link has listed the folder, it does not count. The next has no link, and a path that begins with `/..`. The folder's time of access tells, so the warden lists it with `O_NOATIME`. On a disk without such times, the try is taken to have listed it.
+
+[What that leaves open](../bugs/link-in-working-folder.md) needs two or three rare habits in one program. These lost by argument:
 
 - An overlay whose lower layer loses the entry while it is cached. The kernel calls that undefined, and it needs namespaces.
-- A link only if the script mentions `PWD`. A comment would then change what a program sees.
-- A second try with the link if the first leaves no output. A script that uses both `$1` and `$PWD/$1` would lose a part unseen.
+- A `$PWD` that names another folder. Shells reset it unless it has the inode of `.`, and a mount needs an entry.
+- The link for all, and a second try for each program that lists the folder. That would double most Python tasks.
+- Holding up `getdents64`, and answering it without the link. It is the only exact way, but a signal could then fail any listing of any task, and it needs a listener.
 
 **Why a descriptor.** Without namespaces, only `/proc/self` leads to different places for different processes. `/dev/fd/997` is shorter, but gawk, as I recall its source, takes any such path for the descriptor.
 A link in the machine's `/dev/shm`, named for the task, would need a lock and a clean-up. Python, Java and others close unknown descriptors before they start a child, so a seccomp filter keeps this one.
 A refused `close_range` makes them close one at a time. glibc's `closefrom` would loop until the descriptor is gone, so its form of the call succeeds and does nothing.
+A `dup2` onto it is refused, since `exec 997> log` lost the output that followed.
 
 **Side files.** The output has a folder to itself, and anything else there that holds bytes fails the run. To adopt a lone file of another name would have spared `np.save` a correction,
 but would accept the draft of `step > $1.tmp && mv $1.tmp $1; exit 0`.
@@ -38,6 +48,7 @@ but would accept the draft of `step > $1.tmp && mv $1.tmp $1; exit 0`.
 They lie under their own names, in numbered trees, so that names which collide need no other rule. A command without `{output}` gets relative paths, so its working folder stays empty.
 
 The listing has symbolic links then. With hard links, `gzip -d` would refuse a file. Inputs are copies, so their folders are simply writable. Between tries the warden removes what was added.
+It tells a changed input by its time of change. By size and time of modification, a second try read what `cp -p` had put there in the first, and was accepted.
 An overlay would undo changes to the inputs too, but needs namespaces, and copies a whole database that is opened for writing. A large shared input can later be mounted on its name, as those over 16 MiB are now.
 
 ## An old and a new node

@@ -16,9 +16,9 @@ pub const ANCHOR: &str = "/proc/self/fd/997";
 pub const WORK: &str = "work";
 pub const BUNDLE: &str = "bundle";
 /// The inputs under their own names.
-const DATA: &str = "data";
+pub const DATA: &str = "data";
 /// The output, and nothing else.
-const MADE: &str = "made";
+pub const MADE: &str = "made";
 
 const OUTPUT: &str = "{output}";
 const OUTPUT_STEM: &str = "output";
@@ -63,7 +63,7 @@ impl Output {
 }
 
 /// Programs cut a path at a dot to name other files, so none but an extension has one. A program that only
-/// prints gets its inputs by relative paths, and so its working folder needs no link for `$PWD/`.
+/// prints gets its inputs by relative paths, which `$PWD/` may precede as they are.
 pub fn fill(
     template: &[String],
     inputs: &[InputFile],

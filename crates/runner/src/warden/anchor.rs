@@ -19,7 +19,7 @@ use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompFilter, sock_f
 
 use super::{calls, folder, sys};
 use crate::names::{ANCHOR, BUNDLE, DESCRIPTOR};
-use crate::protocol::{Order, OutputForm};
+use crate::protocol::Order;
 
 type Failure = Box<dyn Error + Send + Sync>;
 /// A call, and what must hold of its arguments.
@@ -33,12 +33,6 @@ pub fn open(order: &Order) -> io::Result<OwnedFd> {
         io::Error::other(format!("tasks need descriptor {DESCRIPTOR}; raise `ulimit -n` to 1024"))
     })?;
     fcntl_setfd(&anchor, FdFlags::empty())?;
-    if order.output != OutputForm::Stdout {
-        // Scripts put `$PWD/` before a path, which must then lead to the same place.
-        let joined = Path::new(&ANCHOR[1..]);
-        fs::create_dir_all(joined.with_file_name(""))?;
-        symlink(ANCHOR, joined)?;
-    }
     let link = Path::new(ANCHOR).join(BUNDLE);
     fs::remove_file(&link).or_else(folder::ignore_missing)?;
     order.bundle.iter().try_for_each(|bundle| symlink(&bundle.folder, &link))?;
@@ -67,9 +61,18 @@ pub fn filter() -> Option<BpfProgram> {
     // Other callers then close one at a time, as they do on older kernels.
     let missing =
         answering(libc::ENOSYS, &[(libc::SYS_close_range, &[(0, Le, kept), (1, Ge, kept)])]);
+    // The paths would lead nowhere from then on.
+    let replacing = answering(
+        libc::EBADF,
+        &[
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_dup2, &[(1, Eq, kept)]),
+            (libc::SYS_dup3, &[(1, Eq, kept)]),
+        ],
+    );
     let allow = sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: SECCOMP_RET_ALLOW };
     let rest = calls::filter_for_root().unwrap_or(vec![allow]);
-    let program = [ignored.ok()?, missing.ok()?, rest].concat();
+    let program = [ignored.ok()?, missing.ok()?, replacing.ok()?, rest].concat();
     sys::succeeds_in_child(|| seccompiler::apply_filter(&program).is_ok()).then_some(program)
 }
 

@@ -6,12 +6,14 @@
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
-use super::{Fault, attributes, namespaces};
-use crate::names::ANCHOR;
+use rustix::fs::{Dir, Mode, OFlags};
+
+use super::{Fault, attributes, joins, namespaces};
 use crate::protocol::{DATA, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
@@ -46,6 +48,8 @@ impl Folder {
     fn furnish(&self) -> io::Result<()> {
         fs::create_dir(self.work())?;
         env::set_current_dir(self.work())?;
+        // For paths that climb out of the working folder.
+        symlink("/proc", "../proc")?;
         [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)
     }
 
@@ -163,10 +167,13 @@ impl Drop for Folder {
 /// Whether the files that the task has made, and others of these sizes, together exceed `limit_bytes`.
 pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
     let mut used: u64 = 0;
-    let link = Path::new(".").join(&ANCHOR[1..]);
-    let made = [".", MADE].map(Path::new).into_iter().flat_map(entries);
-    let made = made.filter(|it| it.as_ref().is_none_or(|it| !link.starts_with(it.0.path())));
-    let entries = made.map(|entry| entry.map(|it| it.1));
+    let named = names_in_work().flat_map(|it| Some((it.symlink_metadata().ok()?, it)));
+    let work = named.flat_map(|(metadata, path)| {
+        let inner = metadata.is_dir().then(|| entries(&path)).into_iter().flatten();
+        iter::once(Some((path, metadata))).chain(inner.map(|it| it.map(|it| (it.0.path(), it.1))))
+    });
+    let work = work.filter(|it| it.as_ref().is_none_or(|it| !joins::link().starts_with(&it.0)));
+    let entries = work.map(|entry| entry.map(|it| it.1)).chain(walk(Path::new(MADE)));
     for size in others.map(Some).chain(entries.map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
@@ -175,6 +182,15 @@ pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bo
         }
     }
     Ok(false)
+}
+
+/// It leaves the folder's time of access alone, which tells whether the task has listed it.
+fn names_in_work() -> impl Iterator<Item = PathBuf> {
+    let flags = OFlags::DIRECTORY | OFlags::NOATIME | OFlags::CLOEXEC;
+    let listing = rustix::fs::open(".", flags, Mode::empty()).and_then(Dir::new);
+    let entries = listing.into_iter().flatten().map_while(Result::ok);
+    let names = entries.map(|it| PathBuf::from(OsStr::from_bytes(it.file_name().to_bytes())));
+    names.filter(|it| it.file_name().is_some())
 }
 
 /// Of all the files in a folder.
@@ -198,7 +214,7 @@ fn walk(root: &Path) -> impl Iterator<Item = Option<fs::Metadata>> {
     entries(root).map(|entry| entry.map(|(_, metadata)| metadata))
 }
 
-pub fn entries(root: &Path) -> impl Iterator<Item = Option<(fs::DirEntry, fs::Metadata)>> {
+pub fn entries(root: &Path) -> impl Iterator<Item = Option<(fs::DirEntry, fs::Metadata)>> + use<> {
     let mut pending = vec![root.to_owned()];
     let mut listing: Option<fs::ReadDir> = None;
     iter::from_fn(move || {

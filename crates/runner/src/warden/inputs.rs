@@ -39,11 +39,11 @@ pub struct Inputs {
     bare_bytes: u64,
 }
 
-/// An entry's inode and mode, and a file's size and time.
-type Stamp = (u64, u32, Option<(u64, i64)>);
+/// An entry's inode and mode, and a file's size and time of change, which no program can set back.
+type Stamp = (u64, u32, Option<(u64, (i64, i64))>);
 
 fn stamp(it: &fs::Metadata) -> Stamp {
-    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), it.mtime())))
+    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), (it.ctime(), it.ctime_nsec()))))
 }
 
 impl Inputs {
@@ -86,8 +86,6 @@ impl Inputs {
         for (path, input) in links {
             symlink(folder.join(path), Path::new(INPUTS).join(&input.name))?;
         }
-        self.laid_out = entries().collect();
-        self.laid_out.values_mut().flat_map(|it| &mut it.2).for_each(|it| it.1 = INPUT_TIME);
         self.bare_bytes = self.used_bytes()?;
         Ok(self.date_all()?)
     }
@@ -114,7 +112,7 @@ impl Inputs {
     }
 
     /// Removes what a try has put beside the inputs. Tells whether they are then as they were laid out.
-    pub fn restore(&self) -> io::Result<bool> {
+    pub fn restore(&mut self) -> io::Result<bool> {
         let mut whole = 0;
         for (path, now) in Vec::from_iter(entries()) {
             match self.laid_out.get(&path) {
@@ -128,11 +126,16 @@ impl Inputs {
     }
 
     /// Modes need no such pass, since they follow the warden's own mask.
-    fn date_all(&self) -> io::Result<()> {
+    fn date_all(&mut self) -> io::Result<()> {
         let time = Timespec { tv_sec: INPUT_TIME, tv_nsec: 0 };
         let times = Timestamps { last_access: time, last_modification: time };
-        let mut paths = self.laid_out.keys().map(PathBuf::as_path).chain(FOLDERS.map(Path::new));
-        Ok(paths.try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))?)
+        let date = |path: &Path| utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+        self.laid_out = entries().collect();
+        for (path, then) in &mut self.laid_out {
+            date(path)?;
+            *then = stamp(&path.symlink_metadata()?);
+        }
+        Ok(FOLDERS.map(Path::new).into_iter().try_for_each(date)?)
     }
 
     fn unpack(

@@ -8,6 +8,7 @@ mod family;
 mod folder;
 mod inherited;
 mod inputs;
+mod joins;
 mod keeper;
 mod listener;
 mod log;
@@ -50,6 +51,7 @@ use self::folder::Folder;
 pub use self::folder::empty_but_for;
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
+use self::joins::Joins;
 use self::keeper::Keeper;
 use self::log::Log;
 use self::openings::Held;
@@ -77,6 +79,8 @@ const REOPENED: &str = "the program opens its standard output again, as by /dev/
     be given it here; have it write to {output} instead";
 const SPOILT: &str = "the program's files outgrew its memory, and it cannot start again on the disk, \
     since it has changed its inputs; have it change copies, or give the kind more `memory`";
+const REOPENED_LATE: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
+    start again for that, since it has changed its inputs; have it write to {output} instead";
 const UNWATCHED: &str = "this user has no inotify instance or watch left";
 /// Programs read their settings as they start.
 const INQUIRY_TIME: Duration = Duration::from_secs(5);
@@ -125,6 +129,7 @@ enum Try {
 struct Lessons {
     terms: Terms,
     survey: Survey,
+    joins: Joins,
 }
 
 struct Warden {
@@ -409,10 +414,16 @@ impl Warden {
         let mut disturbed = 0;
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
-            let tried = self.supervise(order, program, next, log);
+            let mut tried = self.supervise(order, program, next, log);
+            let has_ended = matches!(tried, Ok(_) | Err(Fault::Task(_))) && !self.may_be_shut_down;
+            let joins = has_ended.then(|| next.joins.after(&order.program, log)).flatten();
+            if let Some(joins) = joins {
+                (next.joins, tried) = (joins, Err(Fault::Task(joins::SPOILT.into())));
+            }
             let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
             match tried {
+                Err(Fault::Task(_)) if joins.is_some() && self.inputs.restore()? => {}
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
                     if !self.may_be_shut_down
                         && next.survey.end_if_intrusive()
@@ -432,11 +443,7 @@ impl Warden {
             }
             if !self.inputs.restore()? {
                 let has_outgrown = stays_in_memory != self.folder.is_in_memory();
-                return Err(if has_outgrown {
-                    Fault::Task(SPOILT.into())
-                } else {
-                    Fault::Reopened
-                });
+                return Err(Fault::Task(if has_outgrown { SPOILT } else { REOPENED_LATE }.into()));
             }
             self.shared.clear()?;
             self.folder.clear()?;
@@ -473,6 +480,9 @@ impl Warden {
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
         let _anchor = is_command.then(|| anchor::open(order)).transpose()?;
+        if let Program::Command { words, .. } = &order.program {
+            lessons.joins.prepare(program, words)?;
+        }
         let choose = || Processors::choose(order.limits.processors, self.counts.as_ref());
         let processors = is_command.then(choose).and_then(Result::ok);
 
@@ -523,7 +533,8 @@ impl Warden {
         let outsiders = matches!(order.program, Program::Command { .. }).then(begin).transpose()?;
         let started = match &order.program {
             Program::Command { words, .. } => {
-                sys::spawn(&launch, &anchor::path_of(program, order), words, filter.as_deref())
+                let words = lessons.joins.words(words);
+                sys::spawn(&launch, &anchor::path_of(program, order), &words, filter.as_deref())
             }
             Program::Synthetic(args) => {
                 sys::fork(&launch, || synthetic::main(args.iter().map(Into::into)))

@@ -128,6 +128,7 @@ fn main() -> ExitCode {
             an_archive_of_another_user_can_be_unpacked_under_root,
             a_scratch_file_may_be_named_after_the_output,
             the_output_and_the_checkpoints_are_out_of_the_programs_way,
+            the_working_folder_lists_only_what_the_program_made,
             the_path_of_the_output_can_be_joined_and_cut_at_its_first_dot,
             output_arrives_from_every_folder_and_process,
             an_output_that_holds_its_path_is_the_same_on_every_node,
@@ -196,7 +197,8 @@ fn main() -> ExitCode {
         known_issues: [
             without_namespaces_a_script_finds_a_file_in_tmp_that_it_cannot_read,
             a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen,
-            the_link_for_joined_paths_shows_in_the_working_folder,
+            a_program_that_joins_and_lists_gets_a_path_with_dots,
+            a_joined_path_fails_unseen_if_nothing_tells_of_it,
             the_real_path_of_the_working_folder_differs_between_nodes,
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
             without_a_sentry_a_script_that_stops_its_own_step_is_taken_for_paused,

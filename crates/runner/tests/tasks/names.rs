@@ -95,9 +95,12 @@ pub async fn a_second_try_finds_the_inputs_as_the_first_did() {
     let outgrows = "head -c 2M /dev/zero > f; while mountpoint -q ..; do sleep 0.01; done";
     let locks = format!("set -e; stat -c %Y ${{1%/*}} > $0; mkdir $1.lock; {outgrows}");
     assert_eq!(text(rig.run(&sh(&locks), &[("a", b"1")]).await), "946684800\n");
-    for change in ["echo 2 >> $1", "rm $1"] {
+    for change in ["echo 2 >> $1", "rm $1", "printf 2 > a; touch -r $1 a; cp -p a $1"] {
         let program = sh(&format!("{change}; {outgrows}; touch $0"));
         fails(rig.run(&program, &[("a", b"1")]).await, "has changed its inputs");
+        let prints =
+            kind(&["sh", "-c", &format!("{change}; echo >> /dev/stdout"), "sh", "{inputs}"]);
+        fails(Rig::new().run(&prints, &[("a", b"1")]).await, "has changed its inputs");
     }
 }
 
