@@ -14,8 +14,18 @@ Ghostscript's A4 page was accepted as Letter, and Python 3.14's pools failed bef
 | A cgroup for each run | Argued. Runtimes would follow it, but a node has none unless it is delegated one. |
 | Answering `sched_getaffinity` and `sysinfo` in the warden | Argued. A signal can fail a call that is held up. |
 
-A pinned task cannot be moved by the kernel. A table of processors in the node would know nothing of suspended runs or of other programs. So a task starts where the warden was woken, and the warden trades
-a busy processor for an idle one twice a second. A lone task thus hops about. What pinning costs a full node has not been measured.
+A pinned task cannot be moved by the kernel. A table of processors in the node would know nothing of suspended runs or of other programs. So the warden trades
+a busy processor for an idle one twice a second. A lone task thus hops about.
+
+At first a task started where its warden was woken. A second model sampled four busy tasks in a set of four processors, under a load of 90, and counted the distinct processors for each task.
+A trade needs an idle processor and a second's time, so they stayed piled up. Now each warden locks a byte of `/dev/full` for each processor, and takes those with the fewest locks.
+That file is common to all nodes and users of a machine, and a lock ends with its holder. What pinning costs in time has not been measured.
+
+| Case | 0.6.0, unpinned | Where woken | By locks |
+| --- | --- | --- | --- |
+| Four slots, tasks of 8 s | 0.99 | 0.74 | 1.00 |
+| Four slots, tasks of 0.3 s | 0.87 | 0.73 | 1.00 |
+| Four nodes, tasks of 8 s | 0.96 | 0.75 | 1.00 |
 
 Under `try`, on 32 processors, tasks of 1 and 3 cores got just that many threads from OpenBLAS, OpenCV, ONNX Runtime and joblib. Java 17 and Node.js 20 took heaps of 205 and 213 MB under a limit of 300 MB.
 The variables for Go, .NET, Julia, Numba, ITK and Rayon were not tried with those runtimes.

@@ -483,7 +483,8 @@ impl Warden {
         if let Program::Command { words, .. } = &order.program {
             lessons.joins.prepare(program, words)?;
         }
-        let choose = || Processors::choose(order.limits.processors, self.counts.as_ref());
+        let choose =
+            || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());
         let processors = is_command.then(choose).and_then(Result::ok);
 
         // An opening keeps the flags and locks that a task puts on it.

@@ -1,24 +1,35 @@
 //! Keeps a task to as many processors as it has cores, since most runtimes count those that they may use.
 //!
-//! The kernel can then no longer move it to an idle one, so the warden does.
+//! The kernel can then no longer move it to an idle one, so the warden does. And the machine's wardens
+//! tell each other which they have taken: each locks a byte, its seat, for each of its processors.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use super::family::Process;
+use super::sys;
 
 /// A tick of `/proc/stat`.
 const TICK: Duration = Duration::from_millis(10);
 const LEAST_GAP: Duration = Duration::from_millis(500);
+/// Every user may lock it, and no program has a reason to.
+const SEATS: &str = "dev/full";
+/// Past so many tasks on each processor, chance spreads them well enough.
+const SEATS_EACH: usize = 16;
 
 pub struct Processors<'a> {
     /// The machine's `/proc/stat`.
     counts: Option<&'a File>,
+    seats: PathBuf,
+    /// Holds the locks.
+    seated: Option<File>,
     own: Vec<usize>,
     /// The rest of the node's.
     others: Vec<usize>,
@@ -26,13 +37,16 @@ pub struct Processors<'a> {
 }
 
 impl<'a> Processors<'a> {
-    /// Begins with the one on which the kernel has woken the warden, which is idle if any is.
-    pub fn choose(count: u32, counts: Option<&'a File>) -> io::Result<Self> {
+    /// Takes those with the fewest tasks. Of equals, it begins with the one on which the kernel has woken
+    /// the warden, which is often idle.
+    pub fn choose(count: u32, machine: &Path, counts: Option<&'a File>) -> io::Result<Self> {
         let (allowed, here) = (sched_getaffinity(None)?, sched_getcpu());
         let all = (here..CpuSet::MAX_CPU).chain(0..here);
         let mut own = Vec::from_iter(all.filter(|&it| allowed.is_set(it)));
-        let others = own.split_off(own.len().min(count as usize));
-        Ok(Self { counts, own, others, looked: (Instant::now(), BTreeMap::new()) })
+        let (count, seats) = (own.len().min(count as usize), machine.join(SEATS));
+        let seated = take_seats(&seats, &mut own, count);
+        let others = own.split_off(count);
+        Ok(Self { counts, seats, seated, own, others, looked: (Instant::now(), BTreeMap::new()) })
     }
 
     pub fn set(&self) -> CpuSet {
@@ -61,6 +75,8 @@ impl<'a> Processors<'a> {
         let place = draw % (idle.len() + 1);
         let (Some(busy), Some(idle)) = (busy, idle.get_mut(place)) else { return };
         std::mem::swap(busy, *idle);
+        drop(self.seated.take());
+        self.seated = take_seats(&self.seats, &mut self.own, usize::MAX);
         let (set, folders) = (self.set(), family.iter().map(|it| it.folder().join("task")));
         for thread in folders.flat_map(fs::read_dir).flatten().flatten() {
             let id = thread.file_name().to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
@@ -68,6 +84,22 @@ impl<'a> Processors<'a> {
             _ = id.map(|id| sched_setaffinity(Some(id), &set));
         }
     }
+}
+
+/// Takes the lowest free seats, on up to `count` of the processors, and moves those to the front.
+fn take_seats(seats: &Path, processors: &mut [usize], count: usize) -> Option<File> {
+    let (file, mut taken) = (File::options().write(true).open(seats).ok()?, 0);
+    for row in 0..SEATS_EACH {
+        let rest = taken..processors.len();
+        for at in rest {
+            if taken < count && sys::lock_byte(file.as_fd(), row * CpuSet::MAX_CPU + processors[at])
+            {
+                processors.swap(taken, at);
+                taken += 1;
+            }
+        }
+    }
+    Some(file)
 }
 
 fn idle_ticks(counts: Option<&File>) -> BTreeMap<usize, u64> {

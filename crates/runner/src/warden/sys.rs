@@ -440,6 +440,16 @@ pub fn urgent_events(file: fs::File) -> io::Result<AsyncFd<fs::File>> {
     unsafe { AsyncFd::register_with_interest(file, Interest::PRIORITY) }.map_err(io::Error::from)
 }
 
+/// Whether it got the lock, which lasts as long as this opening of the file.
+pub fn lock_byte(file: BorrowedFd, at: usize) -> bool {
+    // SAFETY: the structure holds only numbers, and the kernel just reads it.
+    unsafe {
+        let (l_type, l_start) = (libc::F_WRLCK as _, at as _);
+        let lock = libc::flock { l_type, l_start, l_len: 1, ..mem::zeroed() };
+        libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock) == 0
+    }
+}
+
 fn mask_signals(fill: unsafe extern "C" fn(*mut libc::sigset_t) -> c_int) -> io::Result<()> {
     let mut set = MaybeUninit::uninit();
     // SAFETY: `fill` is `sigfillset` or `sigemptyset`, which initialise the set before it is read.

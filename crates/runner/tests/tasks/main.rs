@@ -297,6 +297,7 @@ fn main() -> ExitCode {
             threads_follow_the_cores_on_every_node,
             the_machine_seems_to_be_the_size_of_the_share,
             a_task_may_run_on_as_many_processors_as_it_has_cores,
+            tasks_of_one_machine_take_processors_of_their_own,
             a_task_leaves_a_busy_processor_for_an_idle_one,
             a_kind_can_ask_for_more_threads,
             a_buffer_that_is_sized_by_the_machine_fits_the_memory_limit,

@@ -45,6 +45,29 @@ pub async fn a_task_may_run_on_as_many_processors_as_it_has_cores() {
     }
 }
 
+pub async fn tasks_of_one_machine_take_processors_of_their_own() {
+    // The nodes may use two processors. The machine has no counts, so no task moves.
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let mut two = rustix::thread::CpuSet::new();
+    let all = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it));
+    all.rev().take(2).for_each(|it| two.set(it));
+    rustix::thread::sched_setaffinity(None, &two).unwrap();
+    let machine = tempfile::tempdir().unwrap();
+    std::fs::create_dir(machine.path().join("dev")).unwrap();
+    std::fs::write(machine.path().join("dev/full"), "").unwrap();
+    let nodes = [(); 2]
+        .map(|()| Rig::with(|_, it| (it.machine, it.sandbox) = (machine.path().into(), false)));
+    for round in 0..20 {
+        let meeting = machine.path().join(round.to_string());
+        let program = bash(&format!(
+            "grep Cpus_allowed_list /proc/self/status; echo >> {meeting:?}
+            until [ $(wc -l < {meeting:?}) -ge 2 ]; do sleep 0.01; done"
+        ));
+        let seen = tokio::join!(printed(&nodes[0], &program, 1), printed(&nodes[1], &program, 1));
+        assert_ne!(seen.0, seen.1);
+    }
+}
+
 pub async fn a_task_leaves_a_busy_processor_for_an_idle_one() {
     // The warden goes by this machine's counts, in which only one other processor is ever idle.
     let allowed = rustix::thread::sched_getaffinity(None).unwrap();
