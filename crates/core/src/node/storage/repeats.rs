@@ -189,6 +189,9 @@ impl StorageMut<'_> {
 
     pub(super) fn renew(&mut self, pack: PackId) {
         crate::cover!("a put is repeated, and renews its pack");
+        if self.cx.ledger.pack(pack).is_some_and(|it| !it.was_saved()) {
+            crate::cover!("a put is repeated while its first copy is on its way");
+        }
         let id =
             PackId { start: Renewal::start_of(self.cx.start), seq: self.storage.repeats.renewals };
         self.storage.repeats.renewals += 1;
