@@ -15,6 +15,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use corvid_api::{Client, NewDataset};
+use corvid_core::record::Record;
+use corvid_store::Inspection;
 
 use self::basin::Basin;
 use self::device::Device;
@@ -379,6 +381,46 @@ fn a_disk_that_drops_out_during_the_merge_is_still_expected() {
         shell(&basin, MOUNT);
         basin.restart("r1");
         assert_nothing_is_hidden(&basin);
+    }
+}
+
+#[test]
+fn a_name_that_got_other_bytes_meanwhile_is_flagged() {
+    if in_own_namespace() {
+        let (basin, _disk) = without_its_disk();
+        basin.put("r1", "raw/old", "other bytes");
+        shell(&basin, MOUNT);
+        basin.until("r1", "get raw/old --stale", |ran| ran.mentions("bound to different bytes"));
+    }
+}
+
+#[test]
+fn a_plan_that_was_filed_in_the_spare_store_comes_too() {
+    if in_own_namespace() {
+        let nodes = "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1";
+        let basin = Basin::at_speed(8000.0, nodes);
+        let (node, spare) = (basin.fleet.node("r1"), basin.path("copy"));
+        node.kill();
+        let _disk = disk_of(&basin);
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        basin.put("r1", "raw/old", "frame");
+        shell(&basin, "umount --lazy data");
+        work(&basin);
+        basin.put("r1", "raw/later", "b\na\n");
+        basin.until("r1", "wait kept --timeout 1s", |ran| ran.code == 0);
+        basin.until("r1", "get out", |ran| ran.code == 0);
+        basin.isolate("r1");
+        basin.until("r1", "status --stale", |_| {
+            node.pause().unwrap();
+            shell(&basin, &format!("rm -rf {spare:?}; mkdir {spare:?}; cd spare-data; cp -r FORMAT records.db* bytes commits {spare:?}"));
+            node.resume().unwrap();
+            let is_volume = |it: &Record| matches!(it, Record::Volume(..));
+            Inspection::open(&spare).is_ok_and(|it| it.records().iter().any(is_volume))
+        });
+        shell(&basin, MOUNT);
+        assert_nothing_is_hidden(&basin);
+        basin.run("r1", "get out --stale").says("a\nb\n");
     }
 }
 
