@@ -26,6 +26,10 @@ All but the last were argued.
 Only a run that has asked pays, with one more start and a held call for each path. On real nodes, eleven scripts ran six times each, with `sort -T`, `tar`, `gzip`, `sed -i`, SQLite and Java.
 None gave a wrong result. Ten gave all six, and Java had given four when its 10 seconds were up.
 
+A second model then compared 42 scripts with their runs in namespaces, and two gave other bytes. A root warden made the calls with its capabilities, so a script overwrote its own
+read-only file. And `rmdir d/.` removed the folder. The warden now sets its capabilities aside for each call, and keeps the dot. Ten gave no result, among them `cd` into a
+subfolder, `cp -a`, `tar x`, `ls -l` and Python's `shutil.move`.
+
 The first `execve` would wait for a warden that waits for it. So it carries a mark in an unused argument, which the filter lets pass.
 
 ## Without a listener

@@ -11,8 +11,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::lookups::MAX_LINKS;
 use super::openings::read_path;
@@ -39,6 +40,8 @@ enum Way {
     Make,
     /// Or this one, at which it leaves so many bytes.
     Fill(u8, usize),
+    /// It asks for the rights in this argument.
+    Ask(u8),
     /// The process can enter the real folder, and no stand-in.
     Enter,
     Never,
@@ -53,8 +56,8 @@ const CALLS: &[(i64, &[Named], Way)] = &[
     (libc::SYS_unlinkat, AT, Way::Make),
     (libc::SYS_renameat2, TWO_AT, Way::Make),
     (libc::SYS_linkat, TWO_AT, Way::Make),
-    (libc::SYS_faccessat, AT, Way::Make),
-    (libc::SYS_faccessat2, AT, Way::Make),
+    (libc::SYS_faccessat, AT, Way::Ask(2)),
+    (libc::SYS_faccessat2, AT, Way::Ask(2)),
     (libc::SYS_fchmodat, AT, Way::Make),
     (libc::SYS_truncate, FIRST, Way::Make),
     (libc::SYS_newfstatat, AT, Way::Fill(2, STATUS)),
@@ -95,7 +98,7 @@ const OLD_CALLS: &[(i64, &[Named], Way)] = &[
     (libc::SYS_renameat, TWO_AT, Way::Make),
     (libc::SYS_rename, &[(None, 0), (None, 1)], Way::Make),
     (libc::SYS_link, &[(None, 0), (None, 1)], Way::Make),
-    (libc::SYS_access, FIRST, Way::Make),
+    (libc::SYS_access, FIRST, Way::Ask(1)),
     (libc::SYS_chmod, FIRST, Way::Make),
     (libc::SYS_stat, FIRST, Way::Fill(1, STATUS)),
     (libc::SYS_lstat, FIRST, Way::Fill(1, STATUS)),
@@ -166,12 +169,18 @@ pub fn serve(
                 let asked =
                     OFlags::from_bits_retain((flags & !libc::O_PATH | libc::O_CLOEXEC) as u32);
                 let mode = Mode::from_bits_truncate(argument(mode) as u32);
-                let file = rustix::fs::open(&*paths[0].1, asked, mode);
+                let file = as_task(|| rustix::fs::open(&*paths[0].1, asked, mode))?;
                 Ok(Some(file.map(|it| Some((it, flags & libc::O_CLOEXEC)))))
             }
         }
-        Way::Make => Ok(Some(sys::call_on(&call.data, &paths, None).map(|_| None))),
-        Way::Fill(at, length) => match sys::call_on(&call.data, &paths, Some(at)) {
+        Way::Make => Ok(Some(as_task(|| sys::call_on(&call.data, &paths, None))?.map(|_| None))),
+        Way::Ask(at) => {
+            // Without the flag, the kernel would give root its capabilities back.
+            let rights = Access::from_bits_retain(argument(at) as _);
+            let ask = || rustix::fs::accessat(CWD, &*paths[0].1, rights, AtFlags::EACCESS);
+            Ok(Some(as_task(ask)?.map(|()| None)))
+        }
+        Way::Fill(at, length) => match as_task(|| sys::call_on(&call.data, &paths, Some(at)))? {
             Ok(bytes) => File::options()
                 .write(true)
                 .open(process.join("mem"))
@@ -183,6 +192,15 @@ pub fn serve(
     };
     rustix::process::umask(mask);
     served
+}
+
+/// Makes a call with a task's rights. A warden's capabilities would override the modes of files.
+fn as_task<T>(call: impl FnOnce() -> T) -> io::Result<T> {
+    let own = capabilities(None)?;
+    set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..own })?;
+    let returned = call();
+    set_capabilities(None, own)?;
+    Ok(returned)
 }
 
 /// The closed folder into which the process's path leads, and the rest of the path.
@@ -223,10 +241,11 @@ fn locate<'a>(
         return Err(lack_of(closed));
     }
     let mut inner = PathBuf::from_iter(pending.iter().rev());
-    if !pending.is_empty()
-        && [&b"/"[..], b"/."].iter().any(|it| path.as_os_str().as_bytes().ends_with(it))
-    {
-        inner.push("");
+    match path.as_os_str().as_bytes() {
+        _ if pending.is_empty() => {}
+        [.., b'/'] => inner.push(""),
+        [.., b'/', b'.'] => inner.push("."),
+        _ => {}
     }
     Ok(Some((closed, inner)))
 }

@@ -35,7 +35,7 @@ pub async fn a_run_that_needs_tmp_gives_the_same_bytes_without_namespaces_or_non
 }
 
 /// Each prints 5 where it has a `/tmp` of its own. If it is refused, it hides that, and prints something else.
-const USES_TMP: [&str; 13] = [
+const USES_TMP: [&str; 16] = [
     "seq 5 > /tmp/lines.$$; : > $TMPDIR/f; wc -l < /tmp/lines.$$",
     "cd /dev/shm; seq 5 > lines; sort lines > $TMPDIR/f; wc -l < $TMPDIR/f",
     "d=/tmp/cache; mkdir -p $d || d=$TMPDIR; echo 5 > $d/n; cat /tmp/cache/n",
@@ -43,6 +43,9 @@ const USES_TMP: [&str; 13] = [
     "d=$(mktemp -dp /tmp); touch $d/{1..5}; find $d -type f | wc -l; rm -r $d; ls $d",
     "seq 5 > f; mv f /tmp/a; mv /tmp/a /tmp/b; ln /tmp/b /tmp/c; [ -s /tmp/c ] && wc -l < /tmp/c",
     "(umask 077; : > /tmp/f); [ $(stat -c %a /tmp/f) = 600 ] && echo 5",
+    "echo 5 > /tmp/n; chmod 400 /tmp/n; echo 6 > /tmp/n; [ -w /tmp/n ] || cat /tmp/n",
+    "mkdir /tmp/d; chmod 500 /tmp/d; mkdir /tmp/d/e || python3 -c 'import os; print(5 + os.access(\"/tmp/d\", os.W_OK))'",
+    "mkdir /tmp/d; rmdir /tmp/d/.; [ -d /tmp/d/. ] && echo 5",
     "ln -s /tmp there; echo 5 > there/n; cat /usr/../tmp/./n",
     "echo 5 > /dev/shm/sem.a; cat /dev/shm/sem.a",
     "echo 5 > /tmp/n; cat $(realpath /tmp/n); cat /tmp/n/",
@@ -93,6 +96,9 @@ pub async fn no_listener(rig: &Rig) {
         assert_eq!(text(rig.run(&kind(&["echo", "5"]), &[]).await), "5\n");
         let careful = Kind { checks_writes: true, ..sh("seq 5 | wc -l > $0") };
         assert_eq!(text(rig.run(&careful, &[]).await), "5\n");
+        // Nothing tells this opening from one that is refused.
+        let outcome = rig.sh("echo 5 > $0").await;
+        assert!(is_given_up(&outcome), "{outcome:?}");
     }
     for step in ["echo > /tmp/f.$$", "mkdir /tmp/d.$$", "(echo > /tmp/f.$$)"] {
         let outcome = rig.run(&bash(&format!("exec 2>&-; {step} && echo 5; :")), &[]).await;
