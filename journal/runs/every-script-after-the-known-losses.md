@@ -25,6 +25,8 @@ The first three, as changed, show their bugs on d5aee4c0, and their controls pas
 The second script above was found by a search for the first one's idiom. To find more, the first 213 scripts of `groups.toml` were started on 0.6.0 with its own kit,
 and their last lines compared with those at 8e0c3de4. No other had stopped reaching its case, as far as that line tells. The rest were not compared.
 
+`repeat-made-twice` always passed, but in 3 of 10 runs the losing twin's task stayed `saved` and was not cancelled. 0.6.0 did the same in 2 of 5. The cause was not looked for.
+
 ## The stand-in for `/tmp`
 
 42 scripts ran on three real nodes with namespaces, and on three without. 30 gave the same bytes, and 10 had no result after 100 seconds.
