@@ -167,6 +167,7 @@ These are measurements and checks, with their methods.
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [Scripts whose set-up changed for 0.6.0](runs/changed-set-ups-of-0.6.0.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
+- [The main job after the fixes of the known losses](runs/the-main-job-after-the-known-losses.md)
 - [The main job of 0.6.0 on real processes](runs/real-processes-of-0.6.0.md)
 - [The record, repeated on the fixes of 0.6.0](runs/record-of-0.6.0.md)
 - [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
