@@ -17,6 +17,7 @@ fn fleet(nodes: &[(Role, Place)], founders: usize) -> Fleet {
         speed: 1.0,
         radio_bps: None,
         produces_bytes: 0,
+        devices: Vec::new(),
     };
     let places = (0..).map(NodeId).zip(nodes.iter().map(|(_, place)| place.clone()));
     let places = places.filter(|(_, place)| *place != Place::default()).collect();

@@ -395,6 +395,7 @@ fn fleet_of_one() -> Fleet {
         memory_bytes: None,
         radio_bps: None,
         produces_bytes: 0,
+        devices: Vec::new(),
     };
     Fleet { nodes: vec![rover], ..fleet() }
 }

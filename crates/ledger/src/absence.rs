@@ -239,6 +239,7 @@ mod tests {
                 memory_bytes: None,
                 radio_bps: None,
                 produces_bytes: 0,
+                devices: Vec::new(),
             };
             let roles = [[Role::Rover; 3], [Role::Rover; 3], [Role::Lander; 3]];
             let fleet = Fleet {

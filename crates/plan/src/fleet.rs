@@ -21,6 +21,8 @@ use crate::time::{Millis, SECOND};
 
 /// Any three of four can open the first term.
 pub const WITNESSES: usize = 4;
+/// Of one node.
+pub const MAX_DEVICES: usize = 8;
 
 /// Ordered by where copies drain to: from rovers to landers, and from landers to archives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,6 +58,19 @@ pub struct NodeSpec {
     pub radio_bps: Option<u64>,
     /// Its own raw data in 24 hours, for which room is kept.
     pub produces_bytes: u64,
+    /// At most [`MAX_DEVICES`], with different names.
+    pub devices: Vec<Device>,
+}
+
+/// An accelerator, such as a GPU.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Device {
+    /// What kinds ask for.
+    pub name: String,
+    /// The files through which its driver is reached.
+    pub paths: Vec<PathBuf>,
+    /// How many runs may have it at once.
+    pub tasks: u32,
 }
 
 /// A program installed on the fleet.
@@ -67,6 +82,8 @@ pub struct Kind {
     pub command: Option<Vec<String>>,
     pub limits: Limits,
     pub needs: Needs,
+    /// The name of the [`Device`] that each run has.
+    pub device: Option<String>,
     /// What the program may read besides the system's folders.
     pub readable: Vec<PathBuf>,
     /// Added to the program's environment, or put in place of the usual values.
@@ -81,6 +98,11 @@ pub struct Kind {
 }
 
 impl Kind {
+    /// Those of its device, if that is one of these.
+    pub fn device_paths<'d>(&self, devices: &'d [Device]) -> &'d [PathBuf] {
+        devices.iter().find(|it| Some(&it.name) == self.device.as_ref()).map_or(&[], |it| &it.paths)
+    }
+
     /// What plans call the kind that has this key.
     pub fn name<'k>(&self, key: &'k str) -> &'k str {
         key.strip_suffix(&self.version).and_then(|it| it.strip_suffix('@')).unwrap_or(key)

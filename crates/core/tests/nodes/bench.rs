@@ -86,6 +86,7 @@ impl Bench {
             memory_bytes: None,
             radio_bps: None,
             produces_bytes: 0,
+            devices: Vec::new(),
         };
         let fleet = Arc::new(Fleet {
             name: "bench".into(),

@@ -294,6 +294,9 @@ impl Warden {
             self.shared.withdraw()?;
         }
         self.read_only.all_but(&self.folder.work(), &access.writable)?;
+        if !access.device.is_empty() {
+            self.read_only.but_for_processes()?;
+        }
         self.inputs.keep_in_memory(is_command)?;
         self.folder.keep_in_memory(is_command && order.starts_in_memory)?;
         if is_command {
@@ -315,7 +318,7 @@ impl Warden {
                 let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
                 let (doubt, refusals) =
                     (self.doubt_of(order, of_try), next.survey.refusals.report());
-                Ok(Verdict::Finished { blob, bytes, doubt, refusals })
+                Ok(Verdict::Finished { blob, bytes, doubt, refusals, log: log.to_string() })
             });
         match ended {
             Err(Fault::Task(reason))

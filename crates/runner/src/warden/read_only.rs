@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
-use std::{env, fs, io};
+use std::{env, fs, io, mem};
 
-use rustix::mount::mount_bind_recursive;
+use rustix::mount::{MountFlags, mount_bind_recursive, mount_remount};
 
 use super::sys;
 use crate::mounts::{self, Mounts};
@@ -18,6 +18,7 @@ pub struct ReadOnly {
     /// Empty until the mounts are read-only.
     writable: BTreeSet<PathBuf>,
     mounts: Option<Mounts>,
+    are_processes_open: bool,
 }
 
 impl ReadOnly {
@@ -37,6 +38,22 @@ impl ReadOnly {
             }
         }
         if self.mounts.as_ref().is_some_and(Mounts::have_changed) { self.renew() } else { Ok(()) }
+    }
+
+    /// Leaves it to Landlock whether the processes' folders in `/proc` can be written to.
+    pub fn but_for_processes(&mut self) -> io::Result<()> {
+        if mem::replace(&mut self.are_processes_open, true) {
+            return Ok(());
+        }
+        for entry in fs::read_dir("/proc")? {
+            let entry = entry?;
+            let is_process = entry.file_name().to_string_lossy().parse::<u32>().is_ok();
+            if !is_process && !entry.file_type()?.is_symlink() {
+                mount_bind_recursive(entry.path(), entry.path())?;
+            }
+        }
+        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+        Ok(mount_remount("/proc", MountFlags::BIND | flags, "")?)
     }
 
     /// Once this has an urgent event, call [`Self::renew`].

@@ -78,7 +78,7 @@ impl Refusals {
         (!all.is_empty()).then(|| {
             format!(
                 "the sandbox refused it {all}{more}; if it needs to read a file, add that to the \
-                 kind's `readable`"
+                 kind's `readable`, and if an accelerator, give the kind a `device` with those paths"
             )
         })
     }

@@ -46,6 +46,9 @@ const SYSTEM: &[&str] = &[
     "/sys/kernel/mm",
 ];
 
+/// Where a driver's library finds its hardware.
+const HARDWARE: [&str; 5] = ["/sys/bus", "/sys/class", "/sys/dev", "/sys/devices", "/sys/module"];
+
 /// The settings whose change voids a checkpoint, by the start of their names. A machine may change
 /// others at every start.
 const RUNTIME_SETTINGS: &[&str] =
@@ -232,6 +235,19 @@ fn build_ruleset(
         }
         allow(&path, read)?;
         granted.readable.push(path);
+    }
+    if !access.device.is_empty() {
+        let write = AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate;
+        for path in access.device.iter().filter_map(|path| lookups.resolve(path)) {
+            allow(&path, write | AccessFs::IoctlDev)?;
+            granted.note(&path);
+            granted.writable.push(path);
+        }
+        // CUDA fails unless it can name its threads there.
+        allow(Path::new("/proc"), write)?;
+        granted.writable.push("/proc".into());
+        HARDWARE.iter().try_for_each(|path| allow(path.as_ref(), read))?;
+        granted.readable.extend(HARDWARE.map(PathBuf::from));
     }
     let named = access.writable.iter().map(PathBuf::as_path).chain([Path::new("/dev/null")]);
     // Only a mount can replace one of the slot's own folders.

@@ -21,11 +21,16 @@ use super::{folder, namespaces};
 use crate::protocol::Order;
 
 /// Each folder, and one that is on every machine and closed to tasks, over which it can be set aside.
-const FOLDERS: [(&str, &str); 2] = [("/dev/shm", "/sys/module"), ("/tmp", "/sys/firmware")];
+const FOLDERS: [(&str, &str); 2] = [("/dev/shm", "/sys/block"), ("/tmp", "/sys/firmware")];
 
 /// The paths that must still lead through the covers.
 pub fn needed_by(order: &Order) -> Vec<PathBuf> {
-    let paths = order.access.iter().flat_map(|it| it.readable.iter().chain(&it.private)).cloned();
+    let paths = order
+        .access
+        .iter()
+        .flat_map(|it| [&it.readable, &it.device, &it.private])
+        .flatten()
+        .cloned();
     let searched = order.search_path.split(':').chain([order.program.name()]);
     paths.chain(searched.map(PathBuf::from)).collect()
 }

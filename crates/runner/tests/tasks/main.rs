@@ -280,6 +280,7 @@ fn main() -> ExitCode {
         sandbox: [
             only_inputs_and_programs_are_readable,
             only_the_work_folder_is_writable,
+            a_task_gets_the_device_of_its_kind_and_no_other,
             an_output_cannot_link_to_a_secret,
             a_task_reaches_its_own_sockets_and_no_others,
             a_failed_run_and_a_trial_name_what_was_refused,
