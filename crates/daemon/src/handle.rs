@@ -22,7 +22,7 @@ use crate::lull::Lull;
 use crate::session::Link;
 use crate::settings::Settings;
 use crate::syncing::Syncing;
-use crate::{mail, programs};
+use crate::{mail, programs, simulated};
 
 /// Up to this many bytes are read or written on the runtime's own thread. That takes microseconds,
 /// which is less than a trip to another thread.
@@ -74,7 +74,7 @@ impl Default for Places {
 }
 
 /// Lets an answer out. It is called once all that the answer could reveal is durable.
-pub(crate) type Answer = Box<dyn FnOnce() + Send>;
+pub type Answer = Box<dyn FnOnce() + Send>;
 pub(crate) type Change = Box<dyn FnOnce(&mut Node, Millis) -> Answer + Send>;
 pub(crate) type Query = Box<dyn FnOnce(&Node, Millis) -> Answer + Send>;
 
@@ -185,6 +185,9 @@ impl Handle {
         written: Vec<Written>,
         change: impl FnOnce(&mut Node, Millis) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
+        if simulated::is_on() {
+            return self.change(change).await;
+        }
         let (reply, answer) = self.call().await;
         let input = Input::Change(Box::new(|node, now| held(reply, change(node, now))));
         self.send_once_synced(written, input).await.map_err(|_| Stopped)?;
@@ -247,9 +250,11 @@ impl Handle {
         &self,
         extent: Extent,
     ) -> corvid_store::Result<impl Stream<Item = corvid_store::Result<Bytes>> + Send + use<>> {
-        Ok(stream::try_unfold(self.store().read(extent)?, async |reader| {
+        let reader = (!simulated::is_on()).then(|| self.store().read(extent)).transpose()?;
+        Ok(stream::try_unfold(reader, async |reader| {
+            let Some(reader) = reader else { return Ok(None) };
             let (reader, chunk) = next_chunk(reader, CHUNK_BYTES).await?;
-            Ok((!chunk.is_empty()).then(|| (chunk.into(), reader)))
+            Ok((!chunk.is_empty()).then(|| (chunk.into(), Some(reader))))
         }))
     }
 
@@ -300,7 +305,7 @@ pub(crate) async fn on_disk<T: Send + 'static>(
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if bytes <= INLINE_BYTES {
+    if bytes <= INLINE_BYTES || simulated::is_on() {
         return work();
     }
     match tokio::task::spawn_blocking(work).await {

@@ -37,6 +37,7 @@ mod session;
 pub mod settings;
 mod setup;
 mod shortage;
+pub mod simulated;
 mod start;
 mod succession;
 mod syncing;

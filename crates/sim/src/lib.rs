@@ -18,6 +18,7 @@ pub mod swarm;
 mod vault;
 mod world;
 
+pub use bytes::answer;
 pub use disk::Disk;
 pub use options::{Mishaps, Options};
 pub use script::Script;

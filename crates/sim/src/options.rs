@@ -40,6 +40,9 @@ pub struct Options {
     pub dials_far: bool,
     /// A plan may be refused if the scenario has retired the `home` that it names. By default that is an error.
     pub may_name_retired_homes: bool,
+    /// Plans and data come through the API's handlers. The audit knows only a scenario's, so it is off,
+    /// and the caller judges by the answers. A result then depends on its task's arguments, and not its name.
+    pub serves_api: bool,
     /// Prints every event and effect of these nodes on standard error.
     pub trace: Vec<String>,
     /// Plays nodes that are out of touch with each other side by side, on rayon's threads. It
@@ -79,6 +82,7 @@ impl Default for Options {
             spools_fail_until: 0,
             dials_far: false,
             may_name_retired_homes: false,
+            serves_api: false,
             trace: Vec::new(),
             parallel: false,
             hash_steps: false,

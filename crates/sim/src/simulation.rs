@@ -1,5 +1,7 @@
 //! A simulated fleet under audit, as tests and commands steer it.
 
+mod calls;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -44,6 +46,7 @@ pub struct Simulation {
 
 /// Reads the worlds' logs.
 struct Observer {
+    is_auditing: bool,
     auditor: Auditor,
     replacements: Replacements,
     plan_ids: BTreeMap<usize, PlanId>,
@@ -55,6 +58,9 @@ struct Observer {
 impl Observer {
     fn read(&mut self, log: Log) {
         self.breach = self.breach.take().or(log.breach);
+        if !self.is_auditing {
+            return;
+        }
         for (at, node, evidence) in log.evidence {
             if let Evidence::Submitted { submission, plan } = evidence {
                 self.plan_ids.entry(submission).or_insert(plan);
@@ -96,9 +102,11 @@ impl Simulation {
         for whim in whims {
             auditor.expect_releases(&released_by(&whim.command));
         }
+        let is_auditing = !options.serves_api;
         let mut simulation = Self {
             world: World::start(Arc::new(Setting::new(scenario, options, whims)), whims),
             observer: Observer {
+                is_auditing,
                 auditor,
                 replacements: Replacements::default(),
                 plan_ids: BTreeMap::new(),

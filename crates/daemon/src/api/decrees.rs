@@ -27,7 +27,7 @@ use super::refusal::{Refused, Result, invalid, refuse};
 use super::view::{self, Answer};
 use super::{Api, put};
 use crate::StageError;
-use crate::handle::Handle;
+use crate::handle::{Handle, Stopped};
 use crate::mount::spare_folder;
 
 const LIST_GAP: Duration = Duration::from_secs(5);
@@ -113,13 +113,17 @@ async fn put_list(handle: &Handle, prefix: &str, names: &[String]) -> Result<Sto
 }
 
 /// Puts the lists that a lack of room, a crash or a caller that hung up has left missing.
-pub async fn put_missing_lists(handle: Handle) {
-    while let Ok(seals) = handle.peek(|node, _| node.unlisted_seals()).await {
-        for (prefix, names) in seals {
-            if let Err(Refused(cause)) = put_list(&handle, &prefix, &names).await {
-                tracing::debug!(prefix, %cause, "cannot store the list of a seal yet");
-            }
+pub async fn put_missing_lists(handle: &Handle) -> std::result::Result<(), Stopped> {
+    for (prefix, names) in handle.peek(|node, _| node.unlisted_seals()).await? {
+        if let Err(Refused(cause)) = put_list(handle, &prefix, &names).await {
+            tracing::debug!(prefix, %cause, "cannot store the list of a seal yet");
         }
+    }
+    Ok(())
+}
+
+pub async fn keep_lists(handle: Handle) {
+    while put_missing_lists(&handle).await.is_ok() {
         handle.0.lull.rest(LIST_GAP).await;
     }
 }

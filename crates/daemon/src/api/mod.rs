@@ -42,7 +42,7 @@ mod why;
 use std::io;
 use std::sync::Arc;
 
-use axum::{Json, Router, middleware, routing};
+use axum::{Extension, Json, Router, middleware, routing};
 use corvid_api::{Code, Done, VERSION};
 use corvid_core::io::Command;
 use corvid_core::node::inspect::Taint;
@@ -55,8 +55,9 @@ use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::auth::Credential;
+use self::auth::{Credential, Right};
 use self::caller::Caller;
+pub use self::decrees::put_missing_lists;
 use self::door::Door;
 use self::feed::Feed;
 use self::history::Histories;
@@ -81,6 +82,12 @@ struct Api {
 }
 
 impl Api {
+    fn new(handle: Handle) -> Self {
+        let feed = Arc::new(Feed::new(handle.start(), handle.store().inventory().items));
+        let (histories, turns, staging, taint, ordering, revising) = Default::default();
+        Self { handle, feed, histories, turns, staging, taint, ordering, revising }
+    }
+
     /// Waits for room to hold a plan, or as much, in memory.
     async fn bulk_turn(&self) -> OwnedSemaphorePermit {
         self.turns.bulk.turn().await
@@ -100,21 +107,10 @@ pub fn serve(
     let notices = handle.notices();
     async move {
         let credential = Credential::load(&handle.settings().api.credential)?;
-        let stowed = handle.store().inventory().items;
-        let feed = Arc::new(Feed::new(handle.start(), stowed));
-        let histories = Arc::new(Histories::default());
-        tokio::spawn(decrees::put_missing_lists(handle.clone()));
-        let sampling = histories.follow(handle.clone());
-        let api = Api {
-            handle,
-            feed: feed.clone(),
-            histories: histories.clone(),
-            turns: Arc::default(),
-            staging: Arc::default(),
-            taint: Arc::default(),
-            ordering: Arc::default(),
-            revising: Arc::default(),
-        };
+        let api = Api::new(handle.clone());
+        let (feed, histories) = (api.feed.clone(), api.histories.clone());
+        tokio::spawn(decrees::keep_lists(handle.clone()));
+        let sampling = histories.follow(handle);
         let calls = router(api, credential).into_make_service_with_connect_info::<Caller>();
         tokio::select! {
             ended = axum::serve(Door::new(listener), calls) => ended,
@@ -125,6 +121,20 @@ pub fn serve(
 }
 
 fn router(api: Api, credential: Credential) -> Router {
+    handlers(&api)
+        .layer(middleware::from_fn_with_state(credential, auth::require))
+        .layer(middleware::map_request(linger::wrap))
+        .with_state(api)
+        .merge(console::routes())
+}
+
+/// The same handlers, for a caller in this process.
+pub fn without_door(handle: Handle) -> Router {
+    let api = Api::new(handle);
+    handlers(&api).layer(Extension(Right::Change)).with_state(api)
+}
+
+fn handlers(api: &Api) -> Router<Api> {
     let unknown = async || refuse(Code::Unknown, format!("version {VERSION} has no such call"));
     let wrong_method = async || refuse(Code::Invalid, "this call takes another method");
     Router::from(calls())
@@ -132,10 +142,6 @@ fn router(api: Api, credential: Credential) -> Router {
         .route_layer(middleware::map_request_with_state(api.clone(), surplus::refuse))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong_method)
-        .layer(middleware::from_fn_with_state(credential, auth::require))
-        .layer(middleware::map_request(linger::wrap))
-        .with_state(api)
-        .merge(console::routes())
 }
 
 #[derive(OpenApi)]

@@ -40,9 +40,12 @@ pub struct Whim {
     pub submission: Option<usize>,
 }
 
+pub type Answer = Box<dyn FnOnce() + Send>;
+
 /// An answer that a client gets once the step behind it is durable.
-#[derive(Debug)]
 pub enum Receipt {
+    /// To one of the API's handlers.
+    Call(Answer),
     Put {
         name: String,
         hash: Hash,
@@ -261,8 +264,13 @@ impl World {
         self.process(id).receipts.push(Receipt::Request(Box::new(request), evidence));
     }
 
+    pub fn hold_answer(&mut self, id: NodeId, answer: Answer) {
+        self.process(id).receipts.push(Receipt::Call(answer));
+    }
+
     pub(super) fn answer(&mut self, id: NodeId, receipt: Receipt) {
         match receipt {
+            Receipt::Call(answer) => answer(),
             Receipt::Put { name, hash } => self.observe(id, Evidence::Produced { name, hash }),
             Receipt::Request(_, evidence) => {
                 for evidence in evidence {

@@ -163,6 +163,11 @@ impl World {
                 || cuts.is_some_and(|share| rng.random_bool(share));
             let hash = match is_junk {
                 true => Hash(rng.random()),
+                false if self.setting.options.serves_api => {
+                    let file = job.outputs.iter().find(|it| it.name == name).map(|it| &*it.file);
+                    let words = job.args.join(" ") + file.unwrap_or_default();
+                    answer(&words, inputs.iter().copied())
+                }
                 false => answer(name, inputs.iter().copied()),
             };
             let size =

@@ -34,7 +34,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::clients::Request;
-pub use self::clients::{Whim, released_by};
+pub use self::clients::{Answer, Whim, released_by};
 pub use self::host::Host;
 use self::host::Hosts;
 use self::mail::{Pass, Posted};

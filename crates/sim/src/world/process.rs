@@ -270,7 +270,7 @@ impl World {
         }
     }
 
-    pub(super) fn poll(&mut self, id: NodeId) {
+    pub fn poll(&mut self, id: NodeId) {
         let now = self.now();
         let process = self.process(id);
         let local = process.clock.read(now);
@@ -300,7 +300,8 @@ impl World {
     }
 
     pub(super) fn unstage(&mut self, id: NodeId, staged: Staged) {
-        if !self.process(id).staged.remove(&staged) {
+        // The API's handlers stage bytes in a store of their own.
+        if !self.process(id).staged.remove(&staged) && !self.setting.options.serves_api {
             self.breach(id, format!("used {staged:?} twice"));
         }
     }
