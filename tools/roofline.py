@@ -11,7 +11,8 @@ travels as its output. It counts if that is home by the deadline. With `--delive
 The program knows every contact and fault ahead. Tasks can be split, and take their mean runtime.
 A second run takes slot time on any node that could have made the first, and moves no bytes.
 Within a step, data may cross any number of near contacts. Storage, votes, second copies, tasks'
-needs and all other inputs are free, and a task that reads results needs only that they were computed.
+needs and other raw inputs are free. The results that a task reads must have come to its node along
+the contacts, but take none of their volume, since they may share the way with the copy that goes home.
 """
 
 import argparse
@@ -70,6 +71,7 @@ class TaskClass:
     input_bytes: float
     arrivals: list[tuple[int, float, int]]
     unbound: int
+    family: int
     needs: dict[str, float]
     told: Sequence[tuple[int, float]] = ()
     second_run: str = "never"
@@ -194,6 +196,12 @@ class Roofline:
         self.links: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
         self.heard = cache(lambda told: earliest(self.contacts, dict(reversed(told))))
         self.last_call = cache(self.find_last_call)
+        self.readers: dict[int, list[int]] = defaultdict(list)
+        for number, reader in enumerate(self.classes):
+            for family in reader.needs:
+                self.readers[int(family)].append(number)
+        # When each node can first have a result of each family.
+        self.made: dict[int, dict[int, float]] = defaultdict(dict)
 
     def step(self, at: float) -> int:
         return int(at // self.step_s)
@@ -212,17 +220,13 @@ class Roofline:
         """Until when a run on each node can serve its own deadline, or that of a reader."""
         own = self.classes[number]
         until = dict(self.last_call(own.home, own.due_s))
-        for reader in self.classes:
-            if reader.needs.get(str(number)):
-                # The reader may be late itself, and serve a third.
-                is_read = any(
-                    str(self.classes.index(reader)) in it.needs for it in self.classes
-                )
-                due = max(it.due_s for it in self.classes) if is_read else reader.due_s
-                homes = {it.home for it in self.classes} if is_read else {reader.home}
-                for home in homes:
-                    for node, at in self.last_call(home, due).items():
-                        until[node] = max(at, until.get(node, at))
+        for reader in (self.classes[it] for it in self.readers[own.family]):
+            # The reader may be late itself, and serve a third.
+            served = self.classes if self.readers[reader.family] else [reader]
+            due = max(it.due_s for it in served)
+            for home in {it.home for it in served}:
+                for node, at in self.last_call(home, due).items():
+                    until[node] = max(at, until.get(node, at))
         return until
 
     def limit_links(self) -> None:
@@ -306,12 +310,11 @@ class Roofline:
                     ("slots", node, step): tasks.runtime_s / MINUTE,
                     (outputs, node, step): -1,
                 }
-                for other, reader in enumerate(self.classes):
-                    if str(number) in reader.needs:
-                        run["runs", number, other] = -1
-                for maker, runs in tasks.needs.items():
-                    if int(maker) != number:
-                        run["runs", int(maker), number] = runs
+                for reader in self.readers[tasks.family]:
+                    run[("read", tasks.family, reader), node, step] = -1
+                for family, runs in tasks.needs.items():
+                    if int(family) != tasks.family:
+                        run[("read", int(family), number), node, step] = runs
                 most = slot_s / tasks.runtime_s if tasks.runtime_s else math.inf
                 if tasks.repeats_after(machine):
                     run["second runs", number] = 1
@@ -325,9 +328,9 @@ class Roofline:
                     program.add(run | {(inputs, node, step): 1}, upper=most)
                 if tasks.unbound:
                     program.add(run | {("unbound", number): 1}, upper=most)
-        self.add_travel(
-            outputs, tasks.output_bytes, earliest(self.contacts, ready), last_call
-        )
+        reached, made = earliest(self.contacts, ready), self.made[tasks.family]
+        made |= {node: min(at, made.get(node, at)) for node, at in reached.items()}
+        self.add_travel(outputs, tasks.output_bytes, reached, last_call)
         program.add(
             {(outputs, tasks.home, self.step(tasks.due_s)): 1}, 1, tasks.possible
         )
@@ -335,8 +338,12 @@ class Roofline:
     def bound(self) -> int:
         self.limit_links()
         for number, tasks in enumerate(self.classes):
-            if tasks.possible or any(str(number) in it.needs for it in self.classes):
+            if tasks.possible or self.readers[tasks.family]:
                 self.add_class(number, tasks)
+        for family, first in self.made.items():
+            for reader in self.readers[family]:
+                last = self.useful_until(reader)
+                self.add_travel(("read", family, reader), 0, first, last)
         # The solver stops within a tolerance, on either side of the optimum.
         return (
             math.floor(self.program.solve() * (1 + 1e-6) + 1e-3) if self.classes else 0

@@ -33,6 +33,23 @@ runtime = "6m"
 output_size = "0 B"
 deadline = "1h"
 """
+LINKED = "start,end,a,b,rate\n0,3600,rover,lander,100000000\n"
+DOWNLINK = "0,3600,lander,earth,100000000\n"
+
+
+def maps(keys: str = "") -> str:
+    """Ten tasks for Earth that each read ten results of `PLAN`, and take no time to speak of."""
+    block = """[[tasks]]
+name = "map/{}"
+kind = "k"
+inputs = ["t/{{{}..{}}}"]
+runtime = "1ms"
+output_size = "1 MB"
+deadline = "1h"
+deliver = ["earth"]
+{}
+"""
+    return "".join(block.format(k, 10 * k + 1, 10 * k + 10, keys) for k in range(10))
 
 
 def bound(start: int, bit_s: int, *options: str, plan: str = PLAN) -> int:
@@ -73,7 +90,7 @@ class Roofline(unittest.TestCase):
                 "fleet.toml": FLEET.replace("synthetic = true", 'command = ["job"]'),
                 "s.toml": f"unsure = [{unsure}]\n{SCENARIO}",
                 "plan.toml": PLAN + keys,
-                "contacts.csv": "start,end,a,b,rate\n0,3600,rover,lander,100000000\n",
+                "contacts.csv": LINKED,
             }
             return solve(files, [], [])
 
@@ -102,6 +119,20 @@ class Roofline(unittest.TestCase):
     def test_a_quick_reader_counts_only_after_its_slow_input(self):
         reader = PLAN.split("\n", 1)[1].replace('"t/', '"u/').replace("raw/", "t/")
         self.assertEqual(bound(0, 10**8, plan=PLAN + reader.replace("6m", "3m")), 40)
+
+    def test_a_reader_of_many_needs_them_all_whatever_else_reads_their_frames(self):
+        others = PLAN.split("\n", 1)[1].replace('"t/', '"o/').replace("1..100", "1..10")
+        for keys in ("", "gather = true"):
+            plan = PLAN + others + maps(keys)
+            files = {"plan.toml": plan, "contacts.csv": LINKED + DOWNLINK}
+            self.assertEqual(solve(files, ["--delivered-to", "earth"], []), 3)
+
+    def test_a_reader_cannot_take_a_pass_before_its_inputs_are_made(self):
+        scenario = SCENARIO.replace('"0s", to = "0s"', '"31m", to = "31m"')
+        plan = PLAN.replace("6m", "1s") + maps()
+        passes = "0,1700,lander,earth,100000000\n3000,3400,lander,earth,40000\n"
+        files = {"s.toml": scenario, "plan.toml": plan, "contacts.csv": LINKED + passes}
+        self.assertEqual(solve(files, ["--delivered-to", "earth"], []), 2)
 
 
 if __name__ == "__main__":

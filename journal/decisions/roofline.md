@@ -21,3 +21,11 @@ and settles more on a finer clock. On the same three sols (seed 1), this one is 
 
 So a share of this bound is lower than the same run's share of the other. Those sols also came from another
 generator of the same shapes, and `corvid gen --regime` gives other counts for the same seed.
+
+## The results that a task reads
+
+Earth's hazard maps had a bound equal to their ceiling, for two reasons. Meshes fall into classes by the size of their share of a frame, and a class of maps
+needed the *least* that any map takes of each, which was none. And a need had no time, so a map could take a pass that ended before its meshes were made.
+
+Classes that differ only in that size now form a family, and a need is of the family. What a task reads travels to it along the contacts, at no cost in volume:
+charging it would be wrong where the copy that goes home serves the reader too. A `gather` needs those of its inputs that can ever be made.

@@ -70,7 +70,9 @@ struct Class {
     arrivals: Vec<(NodeId, f64, u32)>,
     /// Those that have no such input, and are taken to be ready everywhere.
     unbound: u32,
-    /// By the position of another class, the fewest of its runs that each of these tasks takes.
+    /// Shared by the classes that are alike in what a run costs and gives. A reader may take the runs of any.
+    family: usize,
+    /// By family, the fewest of its runs that each of these tasks takes.
     needs: BTreeMap<usize, f64>,
 }
 
@@ -143,6 +145,7 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
     };
     let tellings = super::tellings(scenario);
     let (mut classes, mut positions) = (Vec::<Class>::new(), BTreeMap::new());
+    let mut families = BTreeMap::new();
     let (mut class_of, mut arrivals) = (Vec::new(), BTreeMap::<_, u32>::new());
     for (k, submission) in scenario.submissions.iter().enumerate() {
         let home = ceiling.submissions[k].home;
@@ -164,10 +167,12 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
                 true => SecondRun::IfUnsure,
                 false => SecondRun::Never,
             };
-            // Tasks whose inputs are within a factor of two share a class, at the least of them.
-            let key = (k, due, runtime, second_run, output_bytes, (bytes as u64).checked_ilog2());
             let counts = !ceiling.only_delivered || submission.plan.deliver(task).contains(&home);
-            let position = *positions.entry((key, counts)).or_insert(classes.len());
+            let key = (k, due, runtime, second_run, output_bytes);
+            let family = *families.entry(key).or_insert(classes.len());
+            // Tasks whose inputs are within a factor of two share a class, at the least of them.
+            let key = (family, counts, (bytes as u64).checked_ilog2());
+            let position = *positions.entry(key).or_insert(classes.len());
             if position == classes.len() {
                 classes.push(Class {
                     home,
@@ -181,19 +186,21 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
                     input_bytes: bytes,
                     arrivals: Vec::new(),
                     unbound: 0,
+                    family,
                     needs: BTreeMap::new(),
                 });
             }
             let class = &mut classes[position];
             class.possible += u32::from(ceiling.allows(k, task));
             class.input_bytes = class.input_bytes.min(bytes);
+            let can_run = ceiling.earliest(k, task).is_some();
             match origin {
                 Some(((node, at), _)) => {
                     *arrivals.entry((position, node, at / GRAIN)).or_default() += 1
                 }
-                None => class.unbound += u32::from(ceiling.earliest(k, task).is_some()),
+                None => class.unbound += u32::from(can_run),
             }
-            class_of.push(position);
+            class_of.push(can_run.then_some(position));
         }
     }
     for ((position, node, grain), tasks) in arrivals {
@@ -201,19 +208,20 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
     }
     let mut is_first = vec![true; classes.len()];
     for (task, &position) in (0..).zip(&class_of) {
+        let Some(position) = position else { continue };
         let mut needs = BTreeMap::<_, f64>::new();
-        for input in all.inputs(task).iter().filter(|_| !all.block(task).gather) {
-            if let Some(maker) = all.producer(input) {
-                *needs.entry(class_of[maker as usize]).or_default() += 1.0 / readers(input);
+        for input in all.inputs(task) {
+            // A gather does without what can never be made.
+            if let Some(maker) = all.producer(&input).and_then(|it| class_of[it as usize]) {
+                *needs.entry(classes[maker].family).or_default() += 1.0 / readers(&input);
             }
         }
         let least = &mut classes[position].needs;
         if std::mem::take(&mut is_first[position]) {
             *least = needs;
         } else {
-            for (k, runs) in least.iter_mut() {
-                *runs = runs.min(*needs.get(k).unwrap_or(&0.0));
-            }
+            least
+                .retain(|family, runs| needs.get(family).map(|it| *runs = runs.min(*it)).is_some());
         }
     }
     classes
