@@ -14,7 +14,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use libc::{O_ACCMODE, O_CLOEXEC, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
+use libc::{O_ACCMODE, O_CLOEXEC, O_CREAT, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
@@ -24,9 +24,8 @@ use super::listener::Listener;
 use super::lookups::MAX_LINKS;
 use super::places::Places;
 use super::refusals::as_seen_by;
-use super::semaphores::{self, Request};
 use super::stdout::Stdout;
-use super::{Fault, calls, stand_ins, sys};
+use super::{Fault, calls, semaphores, stand_ins, sys};
 
 /// A call, and which of its arguments are the folder at which the path starts, the path, and the flags.
 type Call = (i64, Option<u8>, u8, Option<u8>);
@@ -41,34 +40,6 @@ const CALLS: &[Call] = &[
 /// Folders that show each process its own descriptors.
 const OWN_DESCRIPTORS: [&str; 2] = ["/proc/self/fd", "/proc/thread-self/fd"];
 
-/// The other calls that make an entry in a folder.
-const ENTRY_CALLS: &[Call] = &[
-    (libc::SYS_mkdirat, Some(0), 1, None),
-    (libc::SYS_mknodat, Some(0), 1, None),
-    (libc::SYS_symlinkat, Some(1), 2, None),
-    (libc::SYS_linkat, Some(2), 3, None),
-    (libc::SYS_bind, None, 1, None),
-    (libc::SYS_renameat2, Some(2), 3, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_renameat, Some(2), 3, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_mkdir, None, 0, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_mknod, None, 0, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_symlink, None, 1, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_link, None, 1, None),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_rename, None, 1, None),
-];
-/// The calls by which the C library names a semaphore and removes it, each with the path that exists.
-#[cfg(target_arch = "x86_64")]
-const NAMING_CALLS: [Call; 2] =
-    [(libc::SYS_link, None, 0, None), (libc::SYS_unlink, None, 0, None)];
-#[cfg(not(target_arch = "x86_64"))]
-const NAMING_CALLS: [Call; 2] =
-    [(libc::SYS_linkat, Some(0), 1, None), (libc::SYS_unlinkat, Some(0), 1, None)];
 const FORKS: &[i64] = &[
     libc::SYS_clone,
     libc::SYS_clone3,
@@ -88,9 +59,8 @@ pub struct Held {
     pub reopenings: bool,
     /// All those for writing.
     pub openings: bool,
-    pub entries: bool,
     pub reservations: bool,
-    /// Those that may be for a semaphore, which the warden then serves.
+    /// Of `paths`, only those that may be for a semaphore.
     pub semaphores: bool,
     pub connections: bool,
     /// Every opening, to learn which are refused.
@@ -115,8 +85,9 @@ pub fn filter(held: Held) -> Result<BpfProgram, Failure> {
 
 /// For a node without a listener. It kills at those calls, and at a fork, since a child's end can be hidden.
 pub fn tripwire(held: Held) -> Result<BpfProgram, Failure> {
-    let mut rules = rules(held)?;
-    rules.extend(FORKS.iter().map(|&call| (call, Vec::new())));
+    let mut rules = rules(Held { paths: false, openings: held.openings || held.paths, ..held })?;
+    let changes = stand_ins::calls(true).filter(|_| held.paths);
+    rules.extend(changes.chain(FORKS.iter().copied()).map(|call| (call, Vec::new())));
     compile(rules, libc::SECCOMP_RET_KILL_PROCESS, libc::SECCOMP_RET_KILL_PROCESS)
 }
 
@@ -136,17 +107,17 @@ fn rules(held: Held) -> Result<Rules, Failure> {
     }
     let has_mode =
         |call: &&Call| held.reopenings || held.openings || held.semaphores && call.3.is_some();
-    let openings = CALLS.iter().filter(has_mode);
-    let entries = ENTRY_CALLS.iter().filter(|_| held.entries);
-    let namings = NAMING_CALLS.iter().filter(|_| held.semaphores);
-    let rules = openings.chain(entries).chain(namings).map(|&(call, .., flags)| {
+    let rules = CALLS.iter().filter(has_mode).map(|&(call, .., flags)| {
         let rules = flags.into_iter().flat_map(|at| modes.iter().map(move |it| has_flags(at, it)));
         rules.collect::<Result<_, _>>().map(|rules| (call, rules))
     });
     let mut rules: BTreeMap<_, _> = rules.collect::<Result<_, _>>()?;
     rules.extend(CALLS.iter().filter(|_| held.inquiry).map(|it| (it.0, Vec::new())));
+    rules.extend(
+        semaphores::NAMING_CALLS.iter().filter(|_| held.semaphores).map(|&it| (it, Vec::new())),
+    );
     rules.extend(held.connections.then(|| (libc::SYS_connect, Vec::new())));
-    for call in stand_ins::calls().filter(|_| held.paths) {
+    for call in stand_ins::calls(false).filter(|_| held.paths) {
         rules.insert(call, vec![calls::all_of([(5, SeccompCmpOp::Ne, sys::UNHELD)])?]);
     }
     // The teller's call is one for no file.
@@ -181,13 +152,20 @@ pub fn answer(
     let argument = |index: u8| call.data.args[usize::from(index)];
     let process = PathBuf::from(format!("/proc/{}", call.pid));
     let number = i64::from(call.data.nr);
-    if places.held().paths
-        && let Some(returned) = stand_ins::serve(&call, &process, places)?
-    {
-        return Ok(match returned {
-            Ok(Some((file, flags))) => sys::end_call_with(listener, call.id, file.as_fd(), flags),
-            ended => sys::end_call(listener, call.id, ended.err()),
-        }?);
+    if places.held().paths || places.held().semaphores {
+        let returned = places.stand_ins.serve(&call, &process)?;
+        places.note_need()?;
+        if let Some(returned) = returned {
+            return Ok(match returned {
+                Ok(Some((file, flags))) => {
+                    sys::end_call_with(listener, call.id, file.as_fd(), flags)
+                }
+                ended => sys::end_call(listener, call.id, ended.err()),
+            }?);
+        }
+    }
+    if stand_ins::is_narrow(&call) {
+        return Ok(sys::continue_call(listener, call.id)?);
     }
     if number == libc::SYS_fallocate {
         if argument(1) as i32 & FREEING == 0 {
@@ -205,58 +183,48 @@ pub fn answer(
             refusal => sys::end_call(listener, call.id, refusal),
         }?);
     }
-    let opening = CALLS.iter().find(|it| it.0 == number);
-    let [link, unlink] = NAMING_CALLS;
-    let held = opening.or(ENTRY_CALLS.iter().chain([&unlink]).find(|it| it.0 == number));
-    let Some(&held) = held else { return Ok(sys::continue_call(listener, call.id)?) };
-    let flags = held.3.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
-    let path_in = |(_, folder, path, _): Call| {
-        let start = match folder.map(|at| argument(at) as i32) {
-            None | Some(libc::AT_FDCWD) => process.join("cwd"),
-            Some(folder) => process.join(format!("fd/{folder}")),
-        };
-        read_path(&process, number, argument(path)).map(|path| start.join(path))
+    let Some(&(_, folder, path, flags)) = CALLS.iter().find(|it| it.0 == number) else {
+        return Ok(sys::continue_call(listener, call.id)?);
     };
-    let (path, linked) = (path_in(held), (number == link.0).then(|| path_in(link)).flatten());
-    let request = if semaphores::OPENINGS.iter().any(|&(mask, value)| flags & mask == value) {
-        Some(Request::Open { flags })
-    } else if held == unlink {
-        Some(Request::Unlink)
-    } else {
-        linked.as_deref().and_then(semaphores::name_of).map(|from| Request::Link { from })
-    };
-    if let Some(request) = request.filter(|_| places.held().semaphores)
-        && let Some(name) = path.as_deref().and_then(semaphores::name_of)
-    {
-        return Ok(match places.semaphores().serve(request, name)? {
-            Ok(Some(file)) => sys::end_call_with(listener, call.id, file, flags & O_CLOEXEC),
-            ended => sys::end_call(listener, call.id, ended.err()),
-        }?);
-    }
-    if let Some(path) = path.as_ref().filter(|_| opening.is_some() && places.held().inquiry) {
+    let flags = flags.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
+    let writes = flags & O_ACCMODE != libc::O_RDONLY || flags & O_CREAT != 0;
+    let path =
+        (writes || places.held().inquiry).then(|| read_path(&process, number, argument(path)));
+    let path = path.flatten().map(|it| start_of(&process, folder.map(argument)).join(it));
+    if let Some(path) = path.as_ref().filter(|_| places.held().inquiry) {
         places.note_opening(&follow(&process, as_seen_by(&process, path)), flags);
     }
-    let path = path.map(|path| if opening.is_some() { follow(&process, path) } else { path });
-    if flags & O_ACCMODE == libc::O_RDONLY && flags & libc::O_CREAT == 0 {
+    let Some(path) = path.filter(|_| writes).map(|path| follow(&process, path)) else {
         return Ok(sys::continue_call(listener, call.id)?);
-    }
-    let stdout = stdout.filter(|it| it.is_shared() && opening.is_some());
+    };
+    let stdout = stdout.filter(|it| it.is_shared());
     let identity = |it: rustix::fs::Stat| (it.st_dev, it.st_ino);
     let ours = stdout.as_ref().map(|it| rustix::fs::fstat(it.file()).map(identity)).transpose()?;
-    let file = || path.as_ref().and_then(|path| rustix::fs::stat(path).ok()).map(identity);
-    let Some(stdout) = stdout.filter(|_| file() == ours) else {
+    let Some(stdout) = stdout.filter(|_| rustix::fs::stat(&path).ok().map(identity) == ours) else {
         // For a file without a name, the path is that of its folder.
         let is_unnamed = flags & libc::O_TMPFILE == libc::O_TMPFILE;
-        if let Some(path) = path.filter(|_| held != unlink) {
-            places.note_write(&if is_unnamed { path.join("unnamed") } else { path })?;
-        }
+        places.note_write(&if is_unnamed { path.join("unnamed") } else { path });
         return Ok(sys::continue_call(listener, call.id)?);
     };
     sys::end_call_with(listener, call.id, stdout.open_again(flags)?, flags & O_CLOEXEC)
         .map_err(|_| Fault::Reopened)
 }
 
-fn read_memory<'a>(process: &Path, address: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+/// Where a relative path begins, by the call's argument for that.
+pub fn start_of(process: &Path, folder: Option<u64>) -> PathBuf {
+    match folder.map(|it| it as i32) {
+        None | Some(libc::AT_FDCWD) => process.join("cwd"),
+        Some(folder) => process.join(format!("fd/{folder}")),
+    }
+}
+
+/// Tells whether it could.
+pub fn write_memory(process: &Path, address: u64, bytes: &[u8]) -> bool {
+    let memory = File::options().write(true).open(process.join("mem"));
+    memory.and_then(|it| it.write_all_at(bytes, address)).is_ok()
+}
+
+pub fn read_memory<'a>(process: &Path, address: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
     let length = File::open(process.join("mem")).ok()?.read_at(bytes, address).ok()?;
     Some(&bytes[..length])
 }

@@ -2,7 +2,6 @@
 //!
 //! A write that one of them refuses would be refused in a second run too, so it must be seen. That takes
 //! holding up calls, which a signal can then interrupt. If one has, the try serves only as a [`Survey`].
-//! No try counts that was refused: one that asks for a closed folder starts again with a stand-in.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -17,12 +16,11 @@ use super::openings::Held;
 use super::refusals::Refusals;
 use super::room::{Counter, Room};
 use super::sandbox::Granted;
-use super::semaphores::{self, Semaphores};
+use super::semaphores::is_semaphore;
 use super::shared::{SharedFolders, needed_by};
+use super::stand_ins::{self, Need, StandIns};
 use crate::protocol::Order;
 
-/// Every Java program tries to make this folder for its statistics, and does the same without it.
-const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
 /// Room for the semaphores that a run is making at any moment.
 const SEMAPHORE_BYTES: u64 = 1 << 20;
 
@@ -33,9 +31,7 @@ pub struct Survey {
     disks: BTreeMap<u64, (PathBuf, Counter, u64)>,
     was_interrupted: bool,
     is_over: bool,
-    has_semaphores: bool,
-    /// The closed folder that a try has written to.
-    asked_for: Option<PathBuf>,
+    need: Need,
     /// Whether every opening is to be held up, so that `refusals` has all.
     pub inquires: bool,
     pub refusals: Refusals,
@@ -46,7 +42,7 @@ impl Survey {
         (self.inquires, self.is_over) = (true, false);
     }
 
-    /// Whether the last try must be made again, with no openings held up but those like a semaphore's.
+    /// Whether the last try must be made again, with only the calls held up that it needs.
     pub fn end_if_intrusive(&mut self) -> bool {
         self.was_interrupted && !std::mem::replace(&mut self.is_over, true)
     }
@@ -56,13 +52,9 @@ pub struct Places<'a> {
     survey: &'a mut Survey,
     /// `None` if the sandbox is off.
     granted: Option<&'a Granted>,
-    /// Its slot, and what it reads. The folders that lead there are the same in a `/tmp` of its own.
-    needed: Vec<PathBuf>,
-    semaphores: Semaphores,
+    pub stand_ins: StandIns,
     /// By the device of each file system, with the most that the run may keep there.
     rooms: BTreeMap<u64, (Room, u64)>,
-    /// Those of `/tmp` and `/dev/shm` that are not the run's own, as they would be on another node.
-    closed: Vec<PathBuf>,
     /// Whether the run can write anywhere.
     is_unconfined: bool,
     held: Held,
@@ -87,36 +79,20 @@ impl<'a> Places<'a> {
             held.reservations = !order.checks_writes && !room.holds(most);
             rooms.insert(slot.metadata()?.dev(), (room, most));
         }
-        let closed = shared.uncovered().filter(|_| is_confined).flat_map(Path::canonicalize);
-        let closed = Vec::from_iter(closed);
-        held.paths = survey.asked_for.is_some();
-        held.entries = !closed.is_empty() && (held.paths || !survey.is_over);
-        held.openings = held.entries || is_unconfined && !survey.is_over;
+        let stand_ins = StandIns::of(shared.uncovered().filter(|_| is_confined), || {
+            needed_by(order).into_iter().chain([slot.to_owned()])
+        });
+        held.paths = stand_ins.are_any() && (!survey.is_over || survey.need == Need::Folder);
+        held.semaphores = !held.paths && survey.need == Need::Semaphores;
+        held.openings = is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
         held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
         held.connections =
             held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
-        held.semaphores = is_confined
-            && !held.paths
-            && shared.uncovered().any(|it| it == semaphores::FOLDER)
-            && (survey.has_semaphores || !survey.is_over);
         for (&disk, (folder, counter, most)) in &survey.disks {
             rooms.insert(disk, (Room::measure(folder, *counter), *most));
         }
-        let needed = held.entries.then(|| needed_by(order)).into_iter().flatten();
-        let needed = needed.flat_map(|it| it.canonicalize()).chain([slot.to_owned()]).collect();
-        let semaphores = Semaphores::default();
-        Ok(Self {
-            survey,
-            granted,
-            needed,
-            semaphores,
-            rooms,
-            closed,
-            is_unconfined,
-            held,
-            is_unheard: false,
-        })
+        Ok(Self { survey, granted, stand_ins, rooms, is_unconfined, held, is_unheard: false })
     }
 
     /// The calls of which it must be told.
@@ -126,7 +102,7 @@ impl<'a> Places<'a> {
 
     /// No call can be held up. Tells whether the run must then end at one that it could be refused.
     pub fn go_unheard(&mut self) -> bool {
-        self.is_unheard = self.held.openings || self.held.reservations || self.held.semaphores;
+        self.is_unheard = self.held.paths || self.held.reservations;
         self.is_unheard
     }
 
@@ -134,34 +110,26 @@ impl<'a> Places<'a> {
         self.is_unheard
     }
 
-    pub fn closed(&self) -> &[PathBuf] {
-        &self.closed
-    }
-
-    /// Whether some of the run's own files lie in the real folder.
-    pub fn needs_part_of(&self, closed: &Path) -> bool {
-        self.needed.iter().any(|it| it.starts_with(closed))
-    }
-
     pub fn has_disk(&self) -> bool {
         !self.rooms.is_empty()
     }
 
-    pub fn semaphores(&mut self) -> &mut Semaphores {
-        self.survey.has_semaphores = true;
-        &mut self.semaphores
+    /// Call it after each call that may have been served.
+    pub fn note_need(&mut self) -> Result<(), Fault> {
+        self.survey.need = self.survey.need.max(self.stand_ins.need);
+        if self.survey.need == Need::Folder && !self.held.paths {
+            return Err(Fault::Disturbed(stand_ins::LACK.into()));
+        }
+        Ok(())
     }
 
     /// A signal has interrupted a call that was held up. Tells whether the try can still count.
     pub fn note_interruption(&mut self) -> Result<bool, Fault> {
-        if let Some(asked) = &self.survey.asked_for {
-            return Err(Fault::Disturbed(lack_of(asked).to_string()));
+        if self.survey.need == Need::Folder || self.held.semaphores {
+            return Err(Fault::Disturbed(stand_ins::LACK.into()));
         }
-        let can_hold_fewer = self.held.openings || self.held.inquiry;
+        let can_hold_fewer = self.held.paths || self.held.openings || self.held.inquiry;
         self.survey.was_interrupted |= can_hold_fewer;
-        if self.held.semaphores && !can_hold_fewer {
-            return Err(Fault::Disturbed(lack_of(Path::new(semaphores::FOLDER)).to_string()));
-        }
         Ok(!can_hold_fewer)
     }
 
@@ -175,37 +143,14 @@ impl<'a> Places<'a> {
         self.survey.refusals.judge_connection(self.granted?, process, address)
     }
 
-    /// The run is about to make or write what lies at this path.
-    pub fn note_write(&mut self, path: &Path) -> Result<(), Fault> {
-        let folder = path.parent().and_then(|it| it.canonicalize().ok());
-        let Some((folder, name)) = folder.zip(path.file_name()) else { return Ok(()) };
-        let path = folder.join(name);
-        if let Some(closed) = self.closed.iter().find(|it| self.is_open_elsewhere(it, &path)) {
-            // A stand-in would hide what the run may read there.
-            if self.held.paths || self.needed.iter().any(|it| closed.starts_with(it)) {
-                return Err(lack_of(closed).into());
-            }
-            self.survey.asked_for = Some(closed.clone());
-            return Err(Fault::Disturbed(lack_of(closed).to_string()));
+    /// The run is about to write to the file at this path.
+    pub fn note_write(&mut self, path: &Path) {
+        if self.is_unconfined
+            && !path.metadata().is_ok_and(|it| !it.is_file())
+            && let Some(folder) = path.parent().and_then(|it| it.canonicalize().ok())
+        {
+            self.watch_disk(&folder, if is_semaphore(path) { SEMAPHORE_BYTES } else { u64::MAX });
         }
-        if self.is_unconfined && !path.metadata().is_ok_and(|it| !it.is_file()) {
-            self.watch_disk(
-                &folder,
-                semaphores::name_of(&path).map_or(u64::MAX, |_| SEMAPHORE_BYTES),
-            );
-        }
-        Ok(())
-    }
-
-    /// Whether the run could write to this path if it had such a folder of its own, and that matters.
-    pub fn is_open_elsewhere(&self, closed: &Path, path: &Path) -> bool {
-        let Some(name) = path.strip_prefix(closed).ok().and_then(|it| it.iter().next()) else {
-            return false;
-        };
-        let entry = closed.join(name);
-        let is_needed =
-            |it: &PathBuf| it.starts_with(&entry) || entry != path && entry.starts_with(it);
-        !name.as_encoded_bytes().starts_with(JAVA_STATISTICS) && !self.needed.iter().any(is_needed)
     }
 
     fn watch_disk(&mut self, folder: &Path, most_bytes: u64) {
@@ -242,16 +187,6 @@ impl<'a> Places<'a> {
     }
 
     pub fn check(&mut self, family: &[Process]) -> io::Result<()> {
-        if self.semaphores.has_other_file() {
-            return Err(lack_of(Path::new(semaphores::FOLDER)));
-        }
         self.rooms.values_mut().try_for_each(|(room, most)| room.check(family, *most))
     }
-}
-
-pub fn lack_of(folder: &Path) -> io::Error {
-    io::Error::other(format!(
-        "the program writes to {folder:?}, and this node cannot give it one of its own; \
-         have it use $TMPDIR, or let the node make namespaces"
-    ))
 }

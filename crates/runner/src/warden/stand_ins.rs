@@ -4,11 +4,11 @@
 //! call itself, on the stand-in. A call that it cannot make for another process ends the run.
 
 use std::ffi::{CString, OsString};
-use std::fs::{self, File};
-use std::io;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
@@ -16,15 +16,19 @@ use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::lookups::MAX_LINKS;
-use super::openings::read_path;
-use super::places::{Places, lack_of};
+use super::openings::{read_memory, read_path, start_of, write_memory};
+use super::semaphores::is_semaphore;
 use super::sys;
 
 /// They lie beside the inputs, where what a run adds is counted and thrown away.
 const FOLDER: &str = "../data/.shared";
 
-const NARROW: &str = "the program needs a /tmp or /dev/shm, and this node can give none to its 32-bit \
-    step; have it use $TMPDIR, or let the node make namespaces";
+pub const LACK: &str = "the program needs a /tmp or /dev/shm of its own, and this node cannot give it \
+    one; have it use $TMPDIR, or let the node make namespaces";
+/// Every Java program tries to make this folder for its statistics, and does the same without it.
+const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
+/// It marks a *porch*: an empty folder in the real one, where a process stays that has entered its namesake.
+const PORCH_MODE: u32 = 0o1755;
 
 /// Which arguments are the folder at which a path starts, and the path.
 type Named = (Option<u8>, u8);
@@ -32,7 +36,7 @@ const FIRST: &[Named] = &[(None, 0)];
 const AT: &[Named] = &[(Some(0), 1)];
 const TWO_AT: &[Named] = &[(Some(0), 1), (Some(2), 3)];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Way {
     /// With the arguments that are the flags and the mode.
     Open(Option<u8>, u8),
@@ -40,10 +44,15 @@ enum Way {
     Make,
     /// Or this one, at which it leaves so many bytes.
     Fill(u8, usize),
+    /// Or this one, from which it takes so many.
+    Take(u8, usize),
     /// It asks for the rights in this argument.
     Ask(u8),
-    /// The process can enter the real folder, and no stand-in.
     Enter,
+    /// A stand-in has no extended attributes.
+    Attribute,
+    /// It makes what is neither a file nor a folder.
+    Special,
     Never,
 }
 
@@ -68,23 +77,23 @@ const CALLS: &[(i64, &[Named], Way)] = &[
     (libc::SYS_chdir, FIRST, Way::Enter),
     (libc::SYS_execve, FIRST, Way::Never),
     (libc::SYS_execveat, AT, Way::Never),
-    (libc::SYS_openat2, AT, Way::Never),
-    (libc::SYS_mknodat, AT, Way::Never),
-    (libc::SYS_symlinkat, &[(Some(1), 2)], Way::Never),
-    (libc::SYS_bind, &[(None, 1)], Way::Never),
+    (libc::SYS_openat2, AT, Way::Special),
+    (libc::SYS_mknodat, AT, Way::Special),
+    (libc::SYS_symlinkat, &[(Some(1), 2)], Way::Special),
+    (libc::SYS_bind, &[(None, 1)], Way::Special),
     (libc::SYS_inotify_add_watch, &[(None, 1)], Way::Never),
     (libc::SYS_name_to_handle_at, AT, Way::Never),
-    (libc::SYS_utimensat, AT, Way::Never),
-    (libc::SYS_fchownat, AT, Way::Never),
-    (FCHMODAT2, AT, Way::Never),
-    (libc::SYS_getxattr, FIRST, Way::Never),
-    (libc::SYS_lgetxattr, FIRST, Way::Never),
-    (libc::SYS_setxattr, FIRST, Way::Never),
-    (libc::SYS_lsetxattr, FIRST, Way::Never),
-    (libc::SYS_listxattr, FIRST, Way::Never),
-    (libc::SYS_llistxattr, FIRST, Way::Never),
-    (libc::SYS_removexattr, FIRST, Way::Never),
-    (libc::SYS_lremovexattr, FIRST, Way::Never),
+    (libc::SYS_utimensat, AT, Way::Take(2, 32)),
+    (libc::SYS_fchownat, AT, Way::Make),
+    (FCHMODAT2, AT, Way::Make),
+    (libc::SYS_getxattr, FIRST, Way::Attribute),
+    (libc::SYS_lgetxattr, FIRST, Way::Attribute),
+    (libc::SYS_setxattr, FIRST, Way::Attribute),
+    (libc::SYS_lsetxattr, FIRST, Way::Attribute),
+    (libc::SYS_listxattr, FIRST, Way::Attribute),
+    (libc::SYS_llistxattr, FIRST, Way::Attribute),
+    (libc::SYS_removexattr, FIRST, Way::Attribute),
+    (libc::SYS_lremovexattr, FIRST, Way::Attribute),
 ];
 #[cfg(not(target_arch = "x86_64"))]
 const OLD_CALLS: &[(i64, &[Named], Way)] = &[(38, TWO_AT, Way::Make)]; // renameat
@@ -103,13 +112,13 @@ const OLD_CALLS: &[(i64, &[Named], Way)] = &[
     (libc::SYS_stat, FIRST, Way::Fill(1, STATUS)),
     (libc::SYS_lstat, FIRST, Way::Fill(1, STATUS)),
     (libc::SYS_readlink, FIRST, Way::Fill(1, 0)),
-    (libc::SYS_mknod, FIRST, Way::Never),
-    (libc::SYS_symlink, &[(None, 1)], Way::Never),
-    (libc::SYS_utime, FIRST, Way::Never),
-    (libc::SYS_utimes, FIRST, Way::Never),
-    (libc::SYS_futimesat, AT, Way::Never),
-    (libc::SYS_chown, FIRST, Way::Never),
-    (libc::SYS_lchown, FIRST, Way::Never),
+    (libc::SYS_mknod, FIRST, Way::Special),
+    (libc::SYS_symlink, &[(None, 1)], Way::Special),
+    (libc::SYS_utime, FIRST, Way::Take(1, 16)),
+    (libc::SYS_utimes, FIRST, Way::Take(1, 32)),
+    (libc::SYS_futimesat, AT, Way::Take(2, 32)),
+    (libc::SYS_chown, FIRST, Way::Make),
+    (libc::SYS_lchown, FIRST, Way::Make),
 ];
 /// In the kernel's name for a processor.
 const HAS_64_BITS: u32 = 1 << 31;
@@ -117,149 +126,278 @@ const HAS_64_BITS: u32 = 1 << 31;
 /// An opening gives a file, with the flags of its descriptor.
 type Returned = Result<Option<(OwnedFd, i32)>, Errno>;
 
-pub fn calls() -> impl Iterator<Item = i64> {
-    CALLS.iter().chain(OLD_CALLS).map(|it| it.0)
+/// All that take a path, or only those that change something.
+pub fn calls(changing: bool) -> impl Iterator<Item = i64> {
+    let all = CALLS.iter().chain(OLD_CALLS);
+    all.filter(move |it| !changing || matches!(it.2, Way::Make | Way::Special)).map(|it| it.0)
 }
 
-/// What the call returns, if it is about a closed folder. An outer error ends the run.
-pub fn serve(
-    call: &libc::seccomp_notif,
-    process: &Path,
-    places: &Places,
-) -> io::Result<Option<Returned>> {
-    if call.data.arch & HAS_64_BITS == 0 {
-        return Err(io::Error::other(NARROW));
+pub fn is_narrow(call: &libc::seccomp_notif) -> bool {
+    call.data.arch & HAS_64_BITS == 0
+}
+
+/// What a run has asked of the stand-ins.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    #[default]
+    Nothing,
+    Semaphores,
+    Folder,
+}
+
+#[derive(Default)]
+pub struct StandIns {
+    /// The real folders.
+    closed: Vec<PathBuf>,
+    /// The run's slot, and what it reads. The entries that lead there are the same in a `/tmp` of its own.
+    needed: Vec<PathBuf>,
+    /// Other runs may share one, so each holds a lock on it.
+    porches: Vec<(PathBuf, File)>,
+    has_narrow_step: bool,
+    pub need: Need,
+}
+
+impl StandIns {
+    pub fn of<'a, I: Iterator<Item = PathBuf>>(
+        closed: impl Iterator<Item = &'a Path>,
+        needed: impl FnOnce() -> I,
+    ) -> Self {
+        let mut all = Self::default();
+        all.closed.extend(closed.flat_map(Path::canonicalize));
+        all.needed
+            .extend(all.are_any().then(needed).into_iter().flatten().flat_map(fs::canonicalize));
+        // No node lets a run write to a folder that is readable as a whole.
+        all.closed.retain(|closed| !all.needed.iter().any(|it| closed.starts_with(it)));
+        all
     }
-    let number = i64::from(call.data.nr);
-    let Some(&(_, names, way)) = CALLS.iter().chain(OLD_CALLS).find(|it| it.0 == number) else {
-        return Ok(None);
-    };
-    let argument = |at: u8| call.data.args[usize::from(at)];
-    let mut found = Vec::new();
-    for &(start, at) in names {
-        let start = match start.map(|at| argument(at) as i32) {
-            None | Some(libc::AT_FDCWD) => process.join("cwd"),
-            Some(folder) => process.join(format!("fd/{folder}")),
+
+    pub fn are_any(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
+    /// What the call returns, if it is about a closed folder. An outer error ends the run.
+    pub fn serve(
+        &mut self,
+        call: &libc::seccomp_notif,
+        process: &Path,
+    ) -> io::Result<Option<Returned>> {
+        self.has_narrow_step |= is_narrow(call);
+        let served = if is_narrow(call) { None } else { self.make_call(&call.data, process)? };
+        // It would not find what the others have made.
+        if self.has_narrow_step && self.need == Need::Folder { Err(lack()) } else { Ok(served) }
+    }
+
+    fn make_call(
+        &mut self,
+        call: &libc::seccomp_data,
+        process: &Path,
+    ) -> io::Result<Option<Returned>> {
+        let number = i64::from(call.nr);
+        let Some(&(_, names, way)) = CALLS.iter().chain(OLD_CALLS).find(|it| it.0 == number) else {
+            return Ok(None);
         };
-        let path = read_path(process, number, argument(at)).unwrap_or_default();
-        found.extend(locate(process, &start, &path, places)?.map(|it| (at, it)));
-    }
-    let Some((_, (closed, inner))) = found.first() else { return Ok(None) };
-    if found.len() < names.len() || found.iter().any(|it| it.1.0 != *closed) {
-        return Ok(Some(Err(Errno::XDEV)));
-    }
-    let is_top = inner.as_os_str().is_empty();
-    let mut paths = Vec::new();
-    for (at, (_, inner)) in &found {
-        paths.push((*at, stand_in(closed, inner)?));
-    }
-    let mask = rustix::process::umask(mask_of(process));
-    let served = match way {
-        Way::Enter if is_top => Ok(None),
-        Way::Enter | Way::Never => Err(lack_of(closed)),
-        Way::Open(flags, mode) => {
-            let creates = libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC;
-            let flags = flags.map_or(creates, |at| argument(at) as i32);
-            // The stand-in lacks the entries that lead to the run's other files.
-            if is_top && flags & libc::O_TMPFILE != libc::O_TMPFILE && places.needs_part_of(closed)
-            {
-                Err(lack_of(closed))
-            } else {
+        let argument = |at: u8| call.args[usize::from(at)];
+        let mut found = Vec::new();
+        for &(start, at) in names {
+            let path = read_path(process, number, argument(at)).unwrap_or_default();
+            let start = start_of(process, start.map(argument));
+            found.extend(self.locate(process, &start, &path, way)?.map(|it| (at, it)));
+        }
+        let Some((_, first)) = found.first() else { return Ok(None) };
+        let is_top = self.closed.contains(first);
+        for (_, path) in found.iter().filter(|_| !is_top || matches!(way, Way::Open(..))) {
+            self.need =
+                self.need.max(if is_semaphore(path) { Need::Semaphores } else { Need::Folder });
+        }
+        let top = self.closed.iter().find(|it| first.starts_with(it)).ok_or_else(lack)?;
+        if found.len() < names.len() || found.iter().any(|it| !it.1.starts_with(top)) {
+            return Ok(Some(Err(Errno::XDEV)));
+        }
+        let paths = found.iter().map(|(at, path)| Ok((*at, stand_in(top, path)?)));
+        let paths = paths.collect::<io::Result<Vec<_>>>()?;
+        // Without the flag, the kernel would give root its capabilities back.
+        let ask = |rights| {
+            as_task(process, || rustix::fs::accessat(CWD, &*paths[0].1, rights, AtFlags::EACCESS))
+        };
+        let mut page = [0; 4096];
+        let mut make = |at: Option<u8>| {
+            as_task(process, || sys::call_on(call, &paths, at.map(|it| (it, &mut page))))
+        };
+        let ended = match way {
+            Way::Open(flags, mode) => {
+                let creates = libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC;
+                let flags = flags.map_or(creates, |at| argument(at) as i32);
+                // The stand-in lacks the entries that lead to the run's other files.
+                let is_listed = is_top && flags & libc::O_TMPFILE != libc::O_TMPFILE;
+                if is_listed && self.needed.iter().any(|it| it.starts_with(top)) {
+                    return Err(lack());
+                }
                 // The kernel hands over no descriptor that is only a path.
                 let asked =
                     OFlags::from_bits_retain((flags & !libc::O_PATH | libc::O_CLOEXEC) as u32);
                 let mode = Mode::from_bits_truncate(argument(mode) as u32);
-                let file = as_task(|| rustix::fs::open(&*paths[0].1, asked, mode))?;
-                Ok(Some(file.map(|it| Some((it, flags & libc::O_CLOEXEC)))))
+                let file = as_task(process, || rustix::fs::open(&*paths[0].1, asked, mode))?;
+                return Ok(Some(file.map(|it| Some((it, flags & libc::O_CLOEXEC)))));
+            }
+            // A process in the porch would not move along.
+            Way::Make if names.len() == 2 && self.porches.iter().any(|it| it.0 == *first) => {
+                return Err(lack());
+            }
+            Way::Make => make(None)?,
+            Way::Fill(at, length) => {
+                let ended = make(Some(at))?;
+                let is_told =
+                    ended.is_err() || write_memory(process, argument(at), &page[..length]);
+                if !is_told && process.join("exe").exists() {
+                    return Err(lack());
+                }
+                ended
+            }
+            Way::Take(at, length) => {
+                let given = read_memory(process, argument(at), &mut page[..length]).is_some();
+                as_task(process, || sys::call_on(call, &paths, given.then_some((at, &mut page))))?
+            }
+            Way::Ask(at) => ask(Access::from_bits_retain(argument(at) as _))?,
+            Way::Enter => {
+                let ended = ask(Access::EXEC_OK)?;
+                if ended.is_ok() {
+                    let folders = first.ancestors().take_while(|it| it != top);
+                    let mut folders = Vec::from_iter(folders).into_iter().rev();
+                    folders.try_for_each(|it| self.add_porch(it)).map_err(|_| lack())?;
+                    // The kernel takes the path as it was written.
+                    let path = read_path(process, number, argument(0)).unwrap_or_default();
+                    return if process.join("cwd").join(path).is_dir() {
+                        Ok(None)
+                    } else {
+                        Err(lack())
+                    };
+                }
+                ended
+            }
+            Way::Attribute => ask(Access::EXISTS)?.and(Err(Errno::OPNOTSUPP)),
+            Way::Never => Err(ask(Access::EXISTS)?.err().ok_or_else(lack)?),
+            Way::Special => return Err(lack()),
+        };
+        Ok(Some(ended.map(|()| None)))
+    }
+
+    fn add_porch(&mut self, path: &Path) -> io::Result<()> {
+        while !self.porches.iter().any(|it| it.0 == path) {
+            match DirBuilder::new().mode(PORCH_MODE).create(path) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+            // Another run may remove it until it is locked.
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let porch = match rustix::fs::open(path, flags, Mode::empty()) {
+                Err(Errno::NOENT) => continue,
+                opened => File::from(opened?),
+            };
+            let is_porch = porch.metadata()?.mode() & 0o7777 == PORCH_MODE;
+            if !is_porch || porch.lock_shared().and_then(|()| porch.metadata())?.nlink() > 0 {
+                self.porches.push((path.to_owned(), porch));
             }
         }
-        Way::Make => Ok(Some(as_task(|| sys::call_on(&call.data, &paths, None))?.map(|_| None))),
-        Way::Ask(at) => {
-            // Without the flag, the kernel would give root its capabilities back.
-            let rights = Access::from_bits_retain(argument(at) as _);
-            let ask = || rustix::fs::accessat(CWD, &*paths[0].1, rights, AtFlags::EACCESS);
-            Ok(Some(as_task(ask)?.map(|()| None)))
+        Ok(())
+    }
+
+    /// Whether this would lie in the run's own folder, if it had one.
+    fn is_own(&self, path: &Path) -> bool {
+        self.closed.iter().any(|closed| {
+            let name = path.strip_prefix(closed).ok().and_then(|it| it.iter().next());
+            name.is_some_and(|name| {
+                !name.as_bytes().starts_with(JAVA_STATISTICS)
+                    && !self.needed.iter().any(|it| it.starts_with(closed.join(name)))
+            })
+        })
+    }
+
+    /// Where the process's path leads, if the call must be made on a stand-in.
+    fn locate(
+        &self,
+        process: &Path,
+        start: &Path,
+        path: &Path,
+        way: Way,
+    ) -> io::Result<Option<PathBuf>> {
+        if path.as_os_str().is_empty() {
+            return Ok(None);
         }
-        Way::Fill(at, length) => match as_task(|| sys::call_on(&call.data, &paths, Some(at)))? {
-            Ok(bytes) => File::options()
-                .write(true)
-                .open(process.join("mem"))
-                .and_then(|memory| memory.write_all_at(&bytes[..length], argument(at)))
-                .map(|()| Some(Ok(None)))
-                .or_else(|error| if process.join("exe").exists() { Err(error) } else { Ok(None) }),
-            Err(errno) => Ok(Some(Err(errno))),
-        },
-    };
-    rustix::process::umask(mask);
-    served
+        let parts = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
+        let (mut pending, mut at) = (parts(&start.join(path)), PathBuf::new());
+        let (mut links, mut ends_in_link, mut was_inside) = (0, false, false);
+        while let Some(part) = pending.pop() {
+            if part == ".." {
+                at.pop();
+            } else if part != "." {
+                at.push(part);
+            }
+            if self.is_own(&at) {
+                was_inside = true;
+            } else if ["/proc/self", "/proc/thread-self"].iter().any(|it| at == Path::new(it)) {
+                at = process.to_owned();
+            } else if let Some(target) = fs::read_link(&at).ok().filter(|_| links < MAX_LINKS) {
+                ends_in_link |= pending.is_empty() && at != start;
+                links += 1;
+                at.pop();
+                pending.extend(parts(&target));
+            }
+        }
+        let (is_top, only_looks) =
+            (self.closed.contains(&at), matches!(way, Way::Fill(..) | Way::Ask(_) | Way::Enter));
+        if !was_inside && (!is_top || only_looks) {
+            return Ok(None);
+        }
+        // Only some calls follow a last link, and the kernel cannot follow a path that leaves again.
+        if ends_in_link || !is_top && !self.is_own(&at) {
+            return Err(lack());
+        }
+        match path.as_os_str().as_bytes() {
+            [.., b'/'] => at.push(""),
+            [b'.'] | [.., b'/', b'.'] => at.push("."),
+            _ => {}
+        }
+        Ok(Some(at))
+    }
+}
+
+impl Drop for StandIns {
+    fn drop(&mut self) {
+        for (path, porch) in self.porches.drain(..).rev() {
+            let is_porch = porch.metadata().is_ok_and(|it| it.mode() & 0o7777 == PORCH_MODE);
+            if is_porch && porch.try_lock().is_ok() {
+                let _ = fs::remove_dir(path);
+            }
+        }
+    }
+}
+
+fn lack() -> io::Error {
+    io::Error::other(LACK)
 }
 
 /// Makes a call with a task's rights. A warden's capabilities would override the modes of files.
-fn as_task<T>(call: impl FnOnce() -> T) -> io::Result<T> {
+fn as_task<T>(process: &Path, call: impl FnOnce() -> T) -> io::Result<T> {
     let own = capabilities(None)?;
     set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..own })?;
+    let mask = rustix::process::umask(mask_of(process));
     let returned = call();
+    rustix::process::umask(mask);
     set_capabilities(None, own)?;
     Ok(returned)
 }
 
-/// The closed folder into which the process's path leads, and the rest of the path.
-fn locate<'a>(
-    process: &Path,
-    start: &Path,
-    path: &Path,
-    places: &'a Places,
-) -> io::Result<Option<(&'a Path, PathBuf)>> {
-    if path.as_os_str().is_empty() {
-        return Ok(None);
-    }
-    let parts = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
-    let (mut pending, mut at) = (parts(&start.join(path)), PathBuf::new());
-    let (mut links, mut ends_in_link) = (0, false);
-    let closed = loop {
-        let closed = places.closed().iter().find(|it| **it == at);
-        let Some(part) = pending.last() else { break closed };
-        if closed.is_some_and(|it| part != ".." && places.is_open_elsewhere(it, &at.join(part))) {
-            break closed;
-        }
-        match pending.pop() {
-            Some(part) if part == ".." => _ = at.pop(),
-            part => at.extend(part.filter(|it| it != ".")),
-        }
-        if ["/proc/self", "/proc/thread-self"].iter().any(|it| at == Path::new(it)) {
-            at = process.to_owned();
-        } else if let Some(target) = fs::read_link(&at).ok().filter(|_| links < MAX_LINKS) {
-            ends_in_link |= pending.is_empty() && at != start;
-            links += 1;
-            at.pop();
-            pending.extend(parts(&target));
-        }
-    };
-    let Some(closed) = closed else { return Ok(None) };
-    // Only some calls follow a last link.
-    if ends_in_link || pending.iter().any(|it| it == "..") {
-        return Err(lack_of(closed));
-    }
-    let mut inner = PathBuf::from_iter(pending.iter().rev());
-    match path.as_os_str().as_bytes() {
-        _ if pending.is_empty() => {}
-        [.., b'/'] => inner.push(""),
-        [.., b'/', b'.'] => inner.push("."),
-        _ => {}
-    }
-    Ok(Some((closed, inner)))
-}
-
 /// Fails if the way there has a link or a special file, which the run can make through a descriptor.
-fn stand_in(closed: &Path, inner: &Path) -> io::Result<CString> {
-    let top = std::path::absolute(FOLDER)?.join(closed.strip_prefix("/").unwrap_or(closed));
-    fs::create_dir_all(&top)?;
-    let entries =
-        inner.ancestors().flat_map(|it| top.join(it.components().as_path()).symlink_metadata());
-    if entries.into_iter().any(|it| !it.is_dir() && !it.is_file()) {
-        return Err(lack_of(closed));
+fn stand_in(top: &Path, path: &Path) -> io::Result<CString> {
+    let moved =
+        |path: &Path| PathBuf::from(OsString::from_iter([FOLDER.as_ref(), path.as_os_str()]));
+    fs::create_dir_all(moved(top))?;
+    let mut entries =
+        path.components().as_path().ancestors().flat_map(|it| moved(it).symlink_metadata());
+    if entries.any(|it| !it.is_dir() && !it.is_file()) {
+        return Err(lack());
     }
-    Ok(CString::new(top.join(inner).as_os_str().as_bytes())?)
+    Ok(CString::new(std::path::absolute(".")?.join(moved(path)).as_os_str().as_bytes())?)
 }
 
 fn mask_of(process: &Path) -> Mode {

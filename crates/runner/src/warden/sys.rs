@@ -232,22 +232,22 @@ pub fn end_call(listener: BorrowedFd, id: u64, error: Option<rustix::io::Errno>)
 }
 
 /// Makes a task's call with these paths in place of its own. Its other arguments must be numbers, but
-/// for one at which it leaves less than a page. Gives that.
+/// for one that leads to less than a page, which it reads or fills.
 pub fn call_on(
     call: &libc::seccomp_data,
     paths: &[(u8, CString)],
-    filled: Option<u8>,
-) -> Result<Vec<u8>, rustix::io::Errno> {
-    let (mut arguments, mut page) = (call.args, vec![0u8; libc::PATH_MAX as usize]);
+    page: Option<(u8, &mut [u8; 4096])>,
+) -> Result<(), rustix::io::Errno> {
+    let mut arguments = call.args;
     let addresses = paths.iter().map(|(at, path)| (*at, path.as_ptr() as u64));
-    for (at, address) in addresses.chain(filled.map(|at| (at, page.as_mut_ptr() as u64))) {
+    for (at, address) in addresses.chain(page.map(|(at, page)| (at, page.as_mut_ptr() as u64))) {
         arguments[usize::from(at)] = address;
     }
     let [a, b, c, d, e, f] = arguments;
     // SAFETY: each address that the call takes is now that of one of those paths, or of the page.
     let result = unsafe { libc::syscall(call.nr.into(), a, b, c, d, e, f) };
     let errno = || rustix::io::Errno::from_io_error(&io::Error::last_os_error());
-    if result < 0 { Err(errno().unwrap_or(rustix::io::Errno::IO)) } else { Ok(page) }
+    if result < 0 { Err(errno().unwrap_or(rustix::io::Errno::IO)) } else { Ok(()) }
 }
 
 fn send_answer(listener: BorrowedFd, mut answer: libc::seccomp_notif_resp) -> io::Result<()> {

@@ -8,7 +8,7 @@ use rustix::process::{Signal, kill_process};
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
-use crate::refusals::NO_NAMESPACES;
+use crate::refusals::{NO_NAMESPACES, refuse_listeners};
 use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
 use crate::watching::{STOPS_ITS_STEP, with_restored_limit};
 
@@ -73,7 +73,9 @@ pub async fn without_namespaces_a_script_finds_a_file_in_tmp_that_it_cannot_read
 }
 
 pub async fn left_in_tmp(rig: &Rig) {
-    let outcome = rig.sh("f=/dev/shm/f; [ -e $f ] || seq 5 > $f; cat $f | wc -l > $0").await;
+    refuse_listeners();
+    let script = "f=/dev/shm/f n=0; [ -e $f ] || echo 1 > $f; read n < $f; echo $n";
+    let outcome = rig.run(&kind(&["sh", "-c", script]), &[]).await;
     assert_eq!(text(outcome), "0\n", "this is no longer a known issue");
 }
 

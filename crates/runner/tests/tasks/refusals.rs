@@ -35,7 +35,20 @@ pub async fn a_run_that_needs_tmp_gives_the_same_bytes_without_namespaces_or_non
 }
 
 /// Each prints 5 where it has a `/tmp` of its own. If it is refused, it hides that, and prints something else.
-const USES_TMP: [&str; 16] = [
+const USES_TMP: [&str; 28] = [
+    "mkdir /tmp/d; cd /tmp/d && echo 5",
+    "cd $(mktemp -dp /tmp); mkdir e; seq 5 > n; cd e; sort ../n > m; [ -s $(pwd -P)/m ] && wc -l < m",
+    "mkdir -p /tmp/d/e; cd -P /tmp/d/e; touch {1..5}; cd -P ..; rmdir .; find . -type f | wc -l",
+    "cd /tmp/d || cd /dev/shm/d || /tmp/e || echo 5",
+    "mkdir d; seq 5 > d/n; touch -d @5 d/n d; cp -a d /tmp/e && stat -c %Y /tmp/e/n /tmp/e | uniq",
+    "mkdir d; touch -d @5 d/n d; tar c d | (cd /tmp; tar x) && stat -c %Y /tmp/d/n /tmp/d | uniq",
+    "mkdir d /tmp/e; echo 5 > d/n; tar c d | tar x -C /tmp/e && cat /tmp/e/d/n",
+    "mkdir /tmp/d; touch /tmp/d/{1..4}; ls -l /tmp/d 2>&1 | wc -l",
+    "echo 5 > f; python3 -c 'import shutil; shutil.move(\"f\", \"/tmp/n\")' && cat /tmp/n",
+    "echo 5 > /tmp/n; chown $(id -u) /tmp/n && touch -c /tmp/n && cat /tmp/n",
+    "python3 -c 'import os, tempfile as t; f, n = t.mkstemp(prefix=\"sem.\", dir=\"/dev/shm\")
+os.write(f, bytes(500)); print(os.path.getsize(n) // 100)'",
+    "python3 -c 'import _multiprocessing as m; [m.SemLock(1, 1, 1, f\"/{n}\", False) for n in range(600)]; print(5)'",
     "seq 5 > /tmp/lines.$$; : > $TMPDIR/f; wc -l < /tmp/lines.$$",
     "cd /dev/shm; seq 5 > lines; sort lines > $TMPDIR/f; wc -l < $TMPDIR/f",
     "d=/tmp/cache; mkdir -p $d || d=$TMPDIR; echo 5 > $d/n; cat /tmp/cache/n",
@@ -57,7 +70,7 @@ m.get_context(\"fork\").Lock(); print(s.SharedMemory(create=True, size=5).size)'
 ];
 /// The same, by calls that only a real folder could answer.
 const NEEDS_REAL_TMP: [&str; 7] = [
-    "mkdir /tmp/d; cd /tmp/d && echo 5",
+    "mkdir /tmp/d; cd /tmp/d; mv /tmp/d /tmp/e; echo 5 > n; cat /tmp/e/n",
     "cp /bin/echo /tmp/e; /tmp/e 5",
     "echo 5 > f; ln -s $PWD/f /tmp/l; cat /tmp/l",
     "echo 5 > /tmp/n; ln -s /tmp/n l; [ -L l ] && cat l",
@@ -85,13 +98,17 @@ pub async fn without_a_listener_only_a_run_that_cannot_have_been_refused_counts(
     play("no-listener", NO_NAMESPACES);
 }
 
-pub async fn no_listener(rig: &Rig) {
+pub fn refuse_listeners() {
     let flag = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
     let asks = SeccompCondition::new(1, Dword, SeccompCmpOp::MaskedEq(flag), flag).unwrap();
     let rules = [(libc::SYS_seccomp, vec![SeccompRule::new(vec![asks]).unwrap()])];
     let (refusal, arch) = (SeccompAction::Errno(libc::EBUSY as u32), ARCH.try_into().unwrap());
     let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refusal, arch).unwrap();
     seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+}
+
+pub async fn no_listener(rig: &Rig) {
+    refuse_listeners();
     for rig in [rig, &Rig::with(|_, settings| settings.sandbox = false)] {
         assert_eq!(text(rig.run(&kind(&["echo", "5"]), &[]).await), "5\n");
         let careful = Kind { checks_writes: true, ..sh("seq 5 | wc -l > $0") };
@@ -135,6 +152,7 @@ pub async fn closed_subfolder(rig: &Rig) {
         }
         assert!(!Path::new("/dev/shm/old/new").exists());
     }
+    leftovers(rig).await;
     // No node lets it write to a readable folder, as Python tries to beside its modules.
     let mut program = bash("mkdir /dev/shm/old/cache; echo last");
     program.readable.push("/dev/shm/old".into());
@@ -188,13 +206,26 @@ pub async fn a_run_gives_no_result_if_its_semaphores_cannot_be_served() {
 }
 
 pub async fn unserved(rig: &Rig) {
-    for code in [
-        "import os, tempfile as t; os.write(t.mkstemp(prefix='sem.', dir='/dev/shm')[0], bytes(99))",
-        "import _multiprocessing as m; [m.SemLock(1, 1, 1, f'/{n}', False) for n in range(2000)]",
-    ] {
-        let outcome = rig.run(&kind(&["sh", "-c", "python3 -c \"$0\"; echo", code]), &[]).await;
-        assert!(is_given_up(&outcome), "{code}: {outcome:?}");
+    let outcome = rig.run(&bash("mkfifo /dev/shm/sem.a; echo"), &[]).await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+/// What others have left there does not show, and the run leaves nothing.
+async fn leftovers(rig: &Rig) {
+    fs::create_dir("/dev/shm/d").unwrap();
+    for left in ["/dev/shm/f", "/dev/shm/d/f"] {
+        fs::write(left, "1\n2\n3\n").unwrap();
     }
+    for script in [
+        "[ -e $d/f ] || seq 5 > $d/f; cat $d/f | wc -l",
+        "[ -e $d/f ] || echo 5",
+        "mkdir $d/d; cd $d/d; seq 5 >> f; wc -l < f",
+        "mkdir -p $d/e/e; cd $d/e/e; touch {1..5}; ls | wc -l",
+    ] {
+        assert_eq!(text(rig.run(&bash(&format!("d=/dev/shm; {script}")), &[]).await), "5\n");
+    }
+    assert_eq!(fs::read("/dev/shm/d/f").unwrap(), b"1\n2\n3\n");
+    assert_eq!(fs::read_dir("/dev/shm").unwrap().count(), 3);
 }
 
 pub async fn no_call_is_held_in_the_try_that_counts_if_a_signal_could_interrupt_it() {
