@@ -119,9 +119,11 @@ fn shortfalls(blocks: &[(u32, &str, &str, &str)]) -> Vec<(Obstacle, u32)> {
 }
 
 fn shortfalls_with(needs: &str, blocks: &[(u32, &str, &str, &str)]) -> Vec<(Obstacle, u32)> {
+    let (of_kind, needs) = if needs.starts_with("kind.") { (needs, "") } else { ("", needs) };
     let fleet = "name = 'f'\nmax_drift_ppm = 1\nkind.k.synthetic = true
-        node = [{ name = 'n{0..1}', role = 'rover', storage = '1 GB', slots = 2, memory = '4 GB' }]";
-    let fleet = parse_fleet(&Source::new("fleet.toml", fleet)).unwrap();
+        node = [{ name = 'n{0..1}', role = 'rover', storage = '1 GB', slots = 2, memory = '4 GB', \
+        devices.gpu.paths = ['/dev/gpu'] }]\n";
+    let fleet = parse_fleet(&Source::new("fleet.toml", &format!("{fleet}{of_kind}"))).unwrap();
     let block = |(k, (count, runtime, size, deadline)): (usize, &(u32, &str, &str, &str))| {
         format!(
             "[[tasks]]\nname = '{k}/{{1..{count}}}'\nkind = 'k'\nruntime = '{runtime}'\n\
@@ -145,7 +147,7 @@ fn the_outlook_counts_the_tasks_that_slots_or_links_cannot_carry() {
     // Giving up two long tasks makes room for ten short ones that are due later.
     let mixed = [(8, "50s", "1 B", "100s"), (50, "10s", "1 B", "200s")];
     assert_eq!(shortfalls(&mixed), [(Obstacle::Slots, 2)]);
-    for needs in ["cores = 2", "memory = '3 GB'", "nodes = ['n1']"] {
+    for needs in ["cores = 2", "memory = '3 GB'", "nodes = ['n1']", "kind.k.device = 'gpu'"] {
         let late = shortfalls_with(needs, &[(40, "10s", "1 B", "100s")]);
         assert_eq!(late, [(Obstacle::Slots, 20)], "{needs}");
     }

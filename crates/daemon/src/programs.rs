@@ -4,18 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use corvid_core::fleet::Kind;
+use corvid_core::fleet::{Device, Kind};
 use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
 use corvid_runner::{Bundle, Reach, paths_in, plain_paths_in};
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::fs::{Access, access};
 use rustix::io::ioctl_fionread;
 
 use crate::bundles::entries;
@@ -94,6 +95,16 @@ fn presence(path: &Path) -> Result<Identity, String> {
     Err(format!("the `readable` path {} {flaw}", path.display()))
 }
 
+/// Many libraries would use the processor instead without a word, and give other bytes.
+fn device_flaw(path: &Path) -> Option<String> {
+    let flaw = match access(path, Access::READ_OK | Access::WRITE_OK) {
+        Err(error) => format!("cannot be opened by this user: {error}"),
+        Ok(()) if path.metadata().is_ok_and(|it| it.file_type().is_char_device()) => return None,
+        Ok(()) => "is not a character device".into(),
+    };
+    Some(format!("its device's file {} {flaw}", path.display()))
+}
+
 /// That of each file of a kind's program, and of each folder that it may read.
 pub type Identities = Vec<Option<Identity>>;
 
@@ -119,6 +130,7 @@ pub struct Guard {
     pub vouches: Vouches,
     /// The node's own `readable` folders.
     readable: Vec<PathBuf>,
+    devices: Vec<Device>,
     /// Why each kind that this start leaves to other nodes cannot run here.
     absences: Mutex<BTreeMap<String, String>>,
     verified: Mutex<BTreeMap<String, Verified>>,
@@ -141,6 +153,7 @@ impl Guard {
             charter,
             vouches,
             readable,
+            devices: Vec::new(),
             absences,
             verified,
             renewing,
@@ -149,6 +162,17 @@ impl Guard {
             refused,
             lookout,
         }
+    }
+
+    /// Also judges the devices of this node.
+    pub fn on(self, node: &str) -> Self {
+        let spec = self.charter.fleet.nodes.iter().find(|it| it.name == node);
+        Self { devices: spec.map(|it| it.devices.clone()).unwrap_or_default(), ..self }
+    }
+
+    fn device_flaw(&self, name: &str) -> Option<String> {
+        let kind = self.charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some())?;
+        kind.device_paths(&self.devices).iter().find_map(|path| device_flaw(path))
     }
 
     pub fn reach(&self, kind: &Kind) -> Reach {
@@ -163,11 +187,12 @@ impl Guard {
         all.filter(move |it| Some(*it) != bundle.as_ref())
     }
 
-    /// Whether one of those has gone. It is cheap enough for an idle node to ask.
+    /// Whether one of those has gone, or its device. It is cheap enough for an idle node to ask.
     pub fn lacks_folder(&self, name: &str) -> bool {
-        self.folders(name).next().is_some()
-            && self.reach(&self.charter.fleet.kinds[name]).check().is_ok()
-            && self.folders(name).any(|it| presence(it).is_err())
+        self.device_flaw(name).is_some()
+            || self.folders(name).next().is_some()
+                && self.reach(&self.charter.fleet.kinds[name]).check().is_ok()
+                && self.folders(name).any(|it| presence(it).is_err())
     }
 
     fn files(&self, name: &str) -> Vec<PathBuf> {
@@ -206,7 +231,9 @@ impl Guard {
             Some(Identity { size: digest(mark.parent()?)?, ..own })
         });
         let folders = self.folders(name).map(|it| presence(it).ok());
-        self.files(name).iter().map(|path| identity(path)).chain(bundle).chain(folders).collect()
+        let no_device = self.device_flaw(name).map(|_| None);
+        let others = bundle.into_iter().chain(folders).chain(no_device);
+        self.files(name).iter().map(|path| identity(path)).chain(others).collect()
     }
 
     /// Why this node cannot run the kind while its files have these identities, if it cannot.
@@ -285,6 +312,8 @@ impl Guard {
         {
             return Some("its bundle is not signed; run `corvid init`".into());
         } else if let Some(cause) = self.folders(name).find_map(|it| presence(it).err()) {
+            return Some(cause);
+        } else if let Some(cause) = self.device_flaw(name) {
             return Some(cause);
         } else if !path(kind).is_some_and(|path| path.is_file()) {
             return Some("its program is not installed".into());

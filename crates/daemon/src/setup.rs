@@ -138,7 +138,7 @@ impl Setup {
             .inspect_err(warn)
             .unwrap_or_else(|_| Vouches::unaffected_by(&settings, &charter));
         let charter = Arc::new(charter);
-        let programs = Guard::new(charter.clone(), vouches, &settings.readable);
+        let programs = Guard::new(charter.clone(), vouches, &settings.readable).on(&settings.name);
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
             if let Some(cause) = programs.lack(name, &programs.identities(name)) {
@@ -250,6 +250,7 @@ impl Setup {
             sandbox: settings.sandbox.unwrap_or(true),
             private: private.into_iter().cloned().collect(),
             readable: settings.readable.clone(),
+            devices: self.fleet.node(self.me).devices.clone(),
             checkpoints: corvid_runner::Allowance {
                 files: CHECKPOINTS_A_SLOT * self.fleet.node(self.me).slots as usize,
                 bytes: self.fleet.node(self.me).storage_bytes

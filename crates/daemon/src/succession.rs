@@ -283,7 +283,7 @@ impl Succession {
         // It was logged at the start, and may pass.
         let Ok(vouches) = Vouches::renew(settings, charter) else { return false };
         *judged = look;
-        let fresh = Guard::new(charter.clone(), vouches, &settings.readable);
+        let fresh = Guard::new(charter.clone(), vouches, &settings.readable).on(&settings.name);
         let can_run = |name: &String| {
             let cause = fresh.lack(name, &fresh.identities(name));
             cause.inspect(|cause| guard.note_absence(name, cause)).is_none()

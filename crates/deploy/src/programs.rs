@@ -69,13 +69,14 @@ pub fn gather(fleet: &Source, warnings: &mut Vec<String>) -> Result<Vec<Program>
     Ok(programs)
 }
 
-/// By kind, a hash of its command and environment, wherever the fleet file lies.
+/// By kind, a hash of its command, environment and device, wherever the fleet file lies.
 pub fn commands(fleet: &Source) -> Result<BTreeMap<String, String>, Error> {
     let mut hashes = BTreeMap::new();
     for (name, kind) in parse_fleet(&Source::new("/fleet.toml", fleet.text()))?.kinds {
         let variables = kind.environment.iter().map(|(key, value)| format!("{key}={value}\0"));
         let words = kind.command.iter().flatten().map(|word| format!("\0{word}"));
-        let text: String = variables.chain(words).collect();
+        let device = kind.device.iter().map(|name| format!("\0\0{name}"));
+        let text: String = variables.chain(words).chain(device).collect();
         hashes.insert(name, Hash::of(text.as_bytes()).to_string());
     }
     Ok(hashes)

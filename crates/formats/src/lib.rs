@@ -6,6 +6,7 @@
 
 mod block;
 mod cells;
+mod devices;
 pub mod finding;
 mod fleet;
 mod needs;

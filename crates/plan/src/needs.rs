@@ -35,20 +35,28 @@ pub struct Share {
     pub cores: u32,
     /// Set aside for the run, which is held to it. `None` if neither it nor the node states any.
     pub memory_bytes: Option<u64>,
+    /// By its place among the node's.
+    pub device: Option<u8>,
 }
 
 impl Default for Share {
     fn default() -> Self {
-        Self { cores: 1, memory_bytes: None }
+        Self { cores: 1, memory_bytes: None, device: None }
     }
 }
 
 impl Share {
-    /// How many of the node's slots it keeps from ordinary tasks, by its cores or by its memory.
+    /// How many of the node's slots it keeps from tasks like it, by its cores, memory or device.
     pub fn width(self, node: &NodeSpec) -> u16 {
         let memory = self.memory_bytes.zip(node.memory_bytes);
         let by_memory = memory.map_or(0, |(needed, has)| needed.div_ceil(a_slot(has, node)));
-        by_memory.max(self.cores.into()).min(node.slots.max(1).into()) as u16
+        let by_device = self.most_on_device(node).map_or(0, |most| node.slots.div_ceil(most));
+        by_memory.max(self.cores.max(by_device).into()).min(node.slots.max(1).into()) as u16
+    }
+
+    /// How many runs may have its device at once.
+    pub fn most_on_device(self, node: &NodeSpec) -> Option<u32> {
+        self.device.map(|at| node.devices[usize::from(at)].tasks)
     }
 }
 
@@ -65,6 +73,7 @@ pub struct Demand<'a> {
     /// The operator's limit, which no plan can raise.
     most_memory_bytes: Option<u64>,
     nodes: [Option<&'a [NodeId]>; 2],
+    device: Option<&'a str>,
     /// The planner's runtime, if it must pass in one go and some node may sleep or tire before.
     unbroken: Option<Millis>,
 }
@@ -83,11 +92,14 @@ impl<'a> Demand<'a> {
             share: Share::default(),
             most_memory_bytes: None,
             nodes: [None; 2],
+            device: None,
             unbroken: None,
         };
         if let Some(kind) = fleet.kinds.get(kind) {
             let memory_bytes = kind.needs.memory_bytes.or(kind.limits.memory_bytes);
-            demand.share = Share { cores: kind.needs.cores.unwrap_or(1), memory_bytes };
+            demand.share =
+                Share { cores: kind.needs.cores.unwrap_or(1), memory_bytes, device: None };
+            demand.device = kind.device.as_deref();
             demand.most_memory_bytes = kind.limits.memory_bytes;
             demand.nodes[0] = kind.needs.nodes.as_deref();
         }
@@ -119,6 +131,10 @@ impl<'a> Demand<'a> {
         self.share.cores
     }
 
+    pub fn device(&self) -> Option<&'a str> {
+        self.device
+    }
+
     /// Whether the node could run such a task if it ran nothing else.
     pub fn fits(&self, node: NodeId) -> bool {
         self.fleet.nodes.get(node.index()).is_some_and(|spec| {
@@ -126,6 +142,7 @@ impl<'a> Demand<'a> {
             self.share.cores <= spec.slots
                 && memory.is_none_or(|(needed, has)| needed <= has)
                 && self.allows(node)
+                && self.has_device(spec)
                 && self.unbroken.is_none_or(|runtime| runtime <= self.reach(node))
         })
     }
@@ -143,7 +160,19 @@ impl<'a> Demand<'a> {
     }
 
     fn is_plain(&self) -> bool {
-        self.share == Share::default() && self.nodes == [None; 2] && self.unbroken.is_none()
+        self.share == Share::default()
+            && self.nodes == [None; 2]
+            && self.unbroken.is_none()
+            && self.device.is_none()
+    }
+
+    fn device_of(&self, node: &NodeSpec) -> Option<u8> {
+        let name = self.device?;
+        node.devices.iter().position(|it| it.name == name).map(|at| at as u8)
+    }
+
+    fn has_device(&self, node: &NodeSpec) -> bool {
+        self.device.is_none() || self.device_of(node).is_some()
     }
 
     fn allows(&self, node: NodeId) -> bool {
@@ -166,12 +195,13 @@ impl<'a> Demand<'a> {
         let cores = self.share.cores.into();
         let even = spec.memory_bytes.map(|bytes| a_slot(bytes, spec).saturating_mul(cores));
         let most = self.most_memory_bytes.unwrap_or(u64::MAX);
-        Share { memory_bytes: self.share.memory_bytes.or(even).map(|b| b.min(most)), ..self.share }
+        let memory_bytes = self.share.memory_bytes.or(even).map(|bytes| bytes.min(most));
+        Share { memory_bytes, device: self.device_of(spec), ..self.share }
     }
 
     /// Refuses tasks that could never run, with the key at fault. `verify` takes two nodes.
     pub fn check(&self, verify: bool) -> Result<(), (&'static str, String)> {
-        let Share { cores, memory_bytes } = self.share;
+        let Share { cores, memory_bytes, .. } = self.share;
         if let Some((bytes, most)) = memory_bytes.zip(self.most_memory_bytes).filter(|m| m.0 > m.1)
         {
             return Err(("memory", format!("{bytes} bytes is over the kind's limit of {most}")));
@@ -195,6 +225,13 @@ impl<'a> Demand<'a> {
         }
         let allowed =
             || self.fleet.ids().filter(|&id| self.allows(id)).map(|id| self.fleet.node(id));
+        let allowed = || allowed().filter(|spec| self.has_device(spec));
+        if let Some(name) = self.device.filter(|_| allowed().all(|spec| spec.slots == 0)) {
+            let cause = format!(
+                "no node can run these tasks: none that they allow has both a slot and the device {name:?}"
+            );
+            return Err((if self.nodes[1].is_some() { "nodes" } else { "device" }, cause));
+        }
         let widest = allowed().map(|spec| spec.slots).max().unwrap_or(0);
         let largest =
             allowed().filter(|spec| spec.slots >= cores).filter_map(|s| s.memory_bytes).max();

@@ -35,7 +35,9 @@ pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, fleet: &Fleet) -> Count
             let (spec, share) = (fleet.node(node), demand.share_of(node));
             let by_memory =
                 spec.memory_bytes.zip(share.memory_bytes).map(|(has, it)| has / it.max(1));
-            let together = u64::from(spec.slots / share.cores).min(by_memory.unwrap_or(u64::MAX));
+            let by_device = share.most_on_device(spec).unwrap_or(u32::MAX);
+            let together = u64::from(by_device.min(spec.slots / share.cores))
+                .min(by_memory.unwrap_or(u64::MAX));
             together as f64 * (block.deadline as f64 * spec.speed / block.runtime as f64).floor()
         };
         count.min((demand.hosts().map(on).sum::<f64>() / runs(block)) as u32)

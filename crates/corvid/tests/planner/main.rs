@@ -5,6 +5,7 @@ mod charters;
 mod data;
 mod dead_ends;
 mod decrees;
+mod devices;
 mod faults;
 mod full;
 mod homes;

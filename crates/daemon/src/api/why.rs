@@ -334,6 +334,9 @@ fn about_task(
             format!("has no result that this node has heard of{unheard}{busy}{held}")
         }
         Wait::Start(wait) => format!("waits for its plan to begin in {}{held}", span(view::seconds(wait))),
+        Wait::Slot if let Some(device) = node.fleet().kinds.get(&task.kind).and_then(|it| it.device.as_ref()) => {
+            format!("has its inputs and waits for a free slot and its turn on the device {device}{held}")
+        }
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
         Wait::Throttle => format!("has its inputs and waits for a free slot, of which a throttle leaves too few{held}"),
         Wait::Wake => format!(

@@ -80,12 +80,19 @@ impl World {
 
     /// What the node would be short of with a further share in use.
     fn overcommitment(&self, id: NodeId, more: Share) -> Option<String> {
-        let NodeSpec { slots, memory_bytes, .. } = *self.setting.scenario.fleet.node(id);
+        let NodeSpec { slots, memory_bytes, ref devices, .. } =
+            *self.setting.scenario.fleet.node(id);
         let jobs = || self.hosts[id].process.iter().flat_map(|process| process.jobs.values());
         let cores: u32 = jobs().filter(|it| it.left.is_none()).map(|it| it.job.share.cores).sum();
         let bytes = jobs().map(|it| it.job.share).chain([more]).flat_map(|it| it.memory_bytes);
         if cores + more.cores > slots {
             return Some(format!("{cores} of {slots} slots in use"));
+        }
+        for (device, at) in devices.iter().zip(0..) {
+            let shares = jobs().map(|it| it.job.share).chain([more]);
+            if shares.filter(|it| it.device == Some(at)).count() > device.tasks as usize {
+                return Some(format!("its {} taken", device.name));
+            }
         }
         let (used, has) = (bytes.fold(0, u64::saturating_add), memory_bytes?);
         (used > has).then(|| format!("{used} of {has} bytes of memory set aside"))
@@ -108,7 +115,7 @@ impl World {
         running.ends = time.saturating_add(left);
         let name = running.job.name.clone();
         self.later(id, left, Stimulus::JobEnds(job));
-        if let Some(excess) = self.overcommitment(id, Share { cores: 0, memory_bytes: None }) {
+        if let Some(excess) = self.overcommitment(id, Share { cores: 0, ..Share::default() }) {
             self.breach(id, format!("resumed {name} with {excess}"));
         }
     }

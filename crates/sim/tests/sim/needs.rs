@@ -289,3 +289,65 @@ fn a_token_that_has_made_many_hops_still_leaves_for_a_second_run() -> Outcome {
     assert_eq!(audited(world).on_time, 1);
     Ok(())
 }
+
+/// The keys of a lander with four slots and a GPU for so many tasks, and the kind that needs that.
+fn with_gpu(tasks: u32) -> String {
+    format!(
+        "slots = 4\ndevices.gpu = {{ paths = ['/dev/gpu'], tasks = {tasks} }}\n\
+         [kind.infer]\nsynthetic = true\ndevice = 'gpu'"
+    )
+}
+
+fn on_gpu(tasks: String) -> String {
+    tasks.replace("'work'", "'infer'")
+}
+
+#[test]
+fn a_device_limits_what_runs_together() {
+    for (at_once, rounds) in [(1, 12), (3, 4), (9, 3)] {
+        let plan = on_gpu(tasks("t", 12, "10m", "1d", "inputs = ['raw/go']"));
+        let mut world = lone_lander(&with_gpu(at_once), &plan, Options::default());
+        assert_eq!(time_after_go(&mut world, MINUTE, "t", 12) / (10 * MINUTE), rounds);
+        audited(world);
+    }
+}
+
+#[test]
+fn tasks_that_wait_for_a_device_leave_the_slots_to_others() {
+    let plan = on_gpu(tasks("seen", 30, "7m", "1d", "priority = 6\ninputs = ['raw/go']"))
+        + &tasks("plain", 18, "10m", "1d", "inputs = ['raw/go']");
+    let mut world = lone_lander(&with_gpu(1), &plan, Options::default());
+    assert_eq!(time_after_go(&mut world, MINUTE, "plain", 18) / MINUTE, 60);
+    assert_eq!((1..=30).filter(|i| world.audit().is_final(&format!("seen/{i}"))).count(), 8);
+    assert_eq!(audited(world).most_runs, 1);
+}
+
+#[test]
+fn urgent_work_takes_a_device_from_a_long_task_and_stops_no_other() {
+    let plan = on_gpu(tasks("long", 1, "2h", "1d", "priority = 1"))
+        + &tasks("plain", 2, "2h", "1d", "priority = 0")
+        + &on_gpu(tasks("urgent", 1, "200s", "1h", "priority = 9\ninputs = ['raw/go']"));
+    let mut world = lone_lander(&with_gpu(1), &plan, Options::default());
+    assert!(time_after_go(&mut world, 30 * MINUTE, "urgent", 1) < 210 * SECOND);
+    assert!(world.wait_for(91 * MINUTE - 200 * SECOND, are_final("plain", 2)).unwrap());
+    assert!(world.wait_for(HOUR, are_final("long", 1)).unwrap());
+    audited(world);
+}
+
+#[test]
+fn a_task_goes_to_the_nodes_that_have_its_device() -> Outcome {
+    let plan = on_gpu(tasks("t", 20, "1m", "6h", "inputs = ['raw/{i}']\nnear = 'rover-1'"));
+    let script = Script::new().rovers(3, "64 GB");
+    let script = script.nodes("lander", 2, &format!("storage = '1 TB'\n{}", with_gpu(1)));
+    let mut world = script.submit("rover-1", &plan).start();
+    let [first, second, hub, landers @ ..] = [0, 1, 2, 3, 4].map(NodeId);
+    for (a, b) in [(first, second), (second, hub), (hub, landers[0]), (hub, landers[1])] {
+        world.connect(a, b, FAST);
+    }
+    (1..=20).try_for_each(|i| world.put_now(first, &format!("raw/{i}"), MB))?;
+    assert!(world.wait_for(HOUR, are_final("t", 20))?);
+    let all = runners(&world, "t", 20);
+    assert!(all.len() == 20 && all.iter().all(|node| landers.contains(node)), "{all:?}");
+    audited(world);
+    Ok(())
+}

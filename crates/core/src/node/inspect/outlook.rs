@@ -441,13 +441,15 @@ impl<'a> Inspector<'a> {
 
 /// What the block's hosts can give in this span of mission time, unless the market bounds its tasks by that.
 fn hosts_of(view: &View<'_>, block: &Block, span: Range<Millis>) -> Option<Hosts> {
-    let demand =
-        Some(block.demand(view.fleet)).filter(|demand| demand.is_choosy() || block.rides())?;
+    let demand = Some(block.demand(view.fleet))
+        .filter(|demand| demand.is_choosy() || demand.device().is_some() || block.rides())?;
     let (mut slots, mut work) = (0.0, 0.0);
     for host in demand.hosts() {
         let spec = view.fleet.node(host);
-        slots += f64::from(spec.slots) * spec.speed;
-        work += view.work_in(host, spec.slots, span.clone());
+        let on_device = demand.share_of(host).most_on_device(spec);
+        let usable = on_device.map_or(spec.slots, |runs| spec.slots.min(runs * demand.cores()));
+        slots += f64::from(usable) * spec.speed;
+        work += view.work_in(host, usable, span.clone());
     }
     Some(Hosts { slots: slots.ceil() as u32, work: work as Millis })
 }

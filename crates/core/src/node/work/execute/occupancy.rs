@@ -1,7 +1,8 @@
-//! Which jobs have this node's cores and memory.
+//! Which jobs have this node's cores, memory and devices.
 
 use std::collections::BTreeMap;
 
+use crate::fleet::MAX_DEVICES;
 use crate::ids::JobId;
 use crate::io::Effect;
 use crate::needs::Share;
@@ -11,17 +12,30 @@ use crate::time::Millis;
 /// Each suspended job keeps its processes and its files, so only this many wait for each slot.
 const SUSPENDED_A_SLOT: usize = 2;
 
-/// Cores and bytes of memory: what a node has, or what jobs take.
+/// What a node has, or what jobs take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Capacity {
     pub cores: u32,
     pub memory_bytes: u64,
+    /// Runs on each.
+    pub devices: [u32; MAX_DEVICES],
 }
 
 impl Capacity {
-    fn plus(self, share: Share) -> Self {
+    fn plus(mut self, share: Share) -> Self {
         let memory_bytes = self.memory_bytes.saturating_add(share.memory_bytes.unwrap_or(0));
-        Self { cores: self.cores + share.cores, memory_bytes }
+        if let Some(at) = share.device {
+            self.devices[usize::from(at)] += 1;
+        }
+        Self { cores: self.cores + share.cores, memory_bytes, ..self }
+    }
+
+    fn minus(mut self, share: Share) -> Self {
+        let memory_bytes = self.memory_bytes - share.memory_bytes.unwrap_or(0);
+        if let Some(at) = share.device {
+            self.devices[usize::from(at)] -= 1;
+        }
+        Self { cores: self.cores - share.cores, memory_bytes, ..self }
     }
 
     pub fn holds(self, share: Share) -> bool {
@@ -29,7 +43,13 @@ impl Capacity {
     }
 
     fn covers(self, used: Self) -> bool {
-        used.cores <= self.cores && used.memory_bytes <= self.memory_bytes
+        used.cores <= self.cores
+            && used.memory_bytes <= self.memory_bytes
+            && self.has_devices_for(used)
+    }
+
+    fn has_devices_for(self, used: Self) -> bool {
+        used.devices.iter().zip(self.devices).all(|(&used, most)| used <= most)
     }
 }
 
@@ -75,7 +95,7 @@ impl Grant {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Clearance {
     pub suspend: Vec<JobId>,
-    /// Their memory is needed too, or they bear no pause, so their progress is lost.
+    /// Their memory or device is needed too, or they bear no pause, so their progress is lost.
     pub stop: Vec<JobId>,
 }
 
@@ -133,16 +153,20 @@ impl Occupancy {
         room.covers(self.used().plus(share))
     }
 
+    pub fn is_device_taken(&self, share: Share, room: Capacity) -> bool {
+        share.device.is_some() && !room.has_devices_for(self.used().plus(share))
+    }
+
     /// Whether any jobs that the driver picks from these and one more, one for each slot, fit together.
     pub fn are_interchangeable(&self, share: Share, room: Capacity) -> bool {
         let a_slot = room.memory_bytes / u64::from(room.cores.max(1));
-        let a_slot = Capacity { cores: 1, memory_bytes: a_slot };
+        let a_slot = Capacity { cores: 1, memory_bytes: a_slot, ..Capacity::default() };
         a_slot.holds(share)
             && self.grants.values().all(|s| s.state == State::Active && a_slot.holds(s.share))
     }
 
     /// In how long a share is expected to fit if no more jobs start. `None` if that takes the memory
-    /// of a suspended job, or more than there is.
+    /// or device of a suspended job, or more than there is.
     pub fn wait_for(&self, share: Share, room: Capacity, now: Millis) -> Option<Millis> {
         let lasts = |grant: &Grant, wait| grant.state == State::Suspended || grant.left(now) > wait;
         let waits = self.grants.values().map(|grant| grant.left(now)).chain([0]);
@@ -156,7 +180,7 @@ impl Occupancy {
         let suspended = self.grants.iter().filter(|(_, grant)| grant.state == State::Suspended);
         let suspended = suspended.filter(|(_, grant)| grant.share.cores <= room.cores);
         let (&job, grant) = suspended.rev().max_by_key(|(_, grant)| grant.job.rank(now))?;
-        Some((job, grant.job.urgency, Share { memory_bytes: None, ..grant.share }))
+        Some((job, grant.job.urgency, Share { cores: grant.share.cores, ..Share::default() }))
     }
 
     pub fn resume(&mut self, job: JobId) {
@@ -173,7 +197,7 @@ impl Occupancy {
     }
 
     /// The fewest of the `victims`, taken in order, that make room for a share. Those that `may_stop`
-    /// are stopped where their memory is needed or they cannot be suspended.
+    /// are stopped where their memory or device is needed or they cannot be suspended.
     pub fn clear(
         &self,
         share: Share,
@@ -185,10 +209,18 @@ impl Occupancy {
         let mut clearance = Clearance::default();
         let mut suspended = self.grants.values().filter(|s| s.state == State::Suspended).count();
         for &job in victims {
-            let Share { cores, memory_bytes } = self.grants[&job].share;
-            if used.memory_bytes > room.memory_bytes && may_stop(job) {
-                used.memory_bytes -= memory_bytes.unwrap_or(0);
-                used.cores -= cores;
+            let held = self.grants[&job].share;
+            if held.device == share.device && !room.has_devices_for(used) && may_stop(job) {
+                used = used.minus(held);
+                clearance.stop.push(job);
+            }
+        }
+        for &job in victims {
+            if used.memory_bytes > room.memory_bytes
+                && !clearance.stop.contains(&job)
+                && may_stop(job)
+            {
+                used = used.minus(self.grants[&job].share);
                 clearance.stop.push(job);
             }
         }

@@ -3,7 +3,9 @@
 //! The policy picks a lane. If its task does not fit yet, the node reserves what comes free for it,
 //! and meanwhile starts only work that is more urgent, or should be over before then. A suspended
 //! job waits for its cores in the same way. So neither is starved by a stream of narrow tasks.
+//! No cores are kept for a task whose device is taken, since they could stand idle for a whole run.
 
+use std::array;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -72,7 +74,9 @@ impl WorkMut<'_> {
     fn room_for_jobs(&self) -> Capacity {
         let memory_bytes = self.cx.spec().memory_bytes.unwrap_or(u64::MAX);
         let is_spent = self.work.budget_left(self.cx) == Some(0);
-        Capacity { cores: if is_spent { 0 } else { self.work.slot_count(self.cx) }, memory_bytes }
+        let cores = if is_spent { 0 } else { self.work.slot_count(self.cx) };
+        let devices = array::from_fn(|at| self.cx.spec().devices.get(at).map_or(0, |it| it.tasks));
+        Capacity { cores, memory_bytes, devices }
     }
 
     /// What a task's job keeps from others, which is every slot if it must run alone.
@@ -148,7 +152,9 @@ impl WorkMut<'_> {
         }
         if occupancy.fits(share, room) || brief && occupancy.are_interchangeable(share, room) {
             self.give_slot(task, lane.urgency);
-        } else if occupancy.wait_for(share, room, self.cx.now).is_some() {
+        } else if !occupancy.is_device_taken(share, room)
+            && occupancy.wait_for(share, room, self.cx.now).is_some()
+        {
             self.work.slots.waiting.reserved = Some(task);
         } else {
             return self.fill_in(next.wait, next.urgency);
