@@ -53,6 +53,38 @@ fn a_trial_shows_a_module_that_the_bundle_lacks_and_spends_no_name() {
 }
 
 #[test]
+fn a_trial_first_makes_the_inputs_that_the_plan_makes() {
+    let basin = Basin::of(1);
+    let kinds = "[kind.split]\n\
+        command = ['sh', '-ec', 'echo no gain >&2; mkdir $0; rev $1 > $0/a; date +%s > $0/b', '{output}', '{inputs}']\n\
+        [kind.cat]\ncommand = ['cat', '{inputs}']";
+    basin.write("fleet.toml", format!("{FLEET}\n{kinds}"));
+    let block = |name: &str, kind: &str, keys: &str| {
+        format!(
+            "[[tasks]]\nname = '{name}'\nkind = '{kind}'\nruntime = '1s'\ndeadline = '1h'\n{keys}\n"
+        )
+    };
+    let (each, size) = ("each.k = '1..9'", "output_size = '1 kB'");
+    let outputs = "outputs = { a.size = '1 kB', b.size = '1 kB' }";
+    let blocks = [
+        block("s/{k}", "split", &format!("{each}\ninputs = ['raw/{{k}}']\n{outputs}")),
+        block("c/{k}", "cat", &format!("{each}\ninputs = ['s/{{k}}/a']\n{size}")),
+        block("all", "cat", &format!("inputs = ['c/{{1..9}}']\ngather = true\n{size}")),
+    ];
+    basin.write("p.toml", format!("name = 'p'\n{}", blocks.concat()));
+    basin.write("samples/raw/1", "one\n");
+    basin.put("r1", "raw/2", "two\n");
+    basin.write("samples/c/3", "given\n");
+
+    let ran = basin.run("r1", "try p.toml all --inputs samples -o out").exits(0);
+    ran.says("without c/4, c/5, c/6, c/7, c/8 and 1 more")
+        .says("no gain")
+        .says("run of s/2 gave other");
+    assert_eq!(basin.read("out"), "eno\nowt\ngiven\n");
+    basin.run("r1", "try p.toml c/4 --timeout 0s").exits(3).says("raw/4");
+}
+
+#[test]
 fn a_trial_cannot_read_what_a_node_would_hide() {
     let basin = Basin::of(1);
     basin.write("fleet.toml", FLEET);
