@@ -3,6 +3,7 @@
 //! A bundle is kept as *parts*, each named by its hash. One part is the *recipe*, which says how the
 //! others give the folders, and its hash is in the charter. So a part may come from anywhere.
 
+mod bytecode;
 mod cutting;
 pub(crate) mod lookout;
 mod room;
@@ -26,6 +27,7 @@ use corvid_runner::{Bundle, INPUT_TIME};
 use serde::{Deserialize, Serialize};
 
 pub use self::cutting::Cut;
+use self::cutting::hash_of;
 pub(crate) use self::tending::Tending;
 
 /// Beside a fleet file.
@@ -181,9 +183,7 @@ impl Depot {
             return Some("its bundle has not all arrived");
         };
         let is_intact = |folder: &Folder| {
-            let mut hasher = blake3::Hasher::new();
-            corvid_tree::pack(&self.0.join(bundle).join(&folder.path), &mut hasher).is_ok()
-                && Hash::from(hasher.finalize()) == folder.hash
+            hash_of(&self.0.join(bundle).join(&folder.path)).is_ok_and(|it| it == folder.hash)
         };
         let recipe = packed::unpack::<Recipe>(&mark, MOST_RECIPE_BYTES);
         if Hash::of(&mark).to_string() == bundle
@@ -209,7 +209,7 @@ pub fn try_out(
     let folders = bundled_folders(source).map_err(io::Error::other)?.remove(kind);
     let Some((folders, kind)) = folders.zip(fleet.kinds.get_mut(kind)) else { return Ok(None) };
     let depot = Depot::beside(&scratch.join(FOLDER));
-    let cut = depot.cut(source.path(), &folders, None)?;
+    let cut = depot.cut(source.path(), (kind, &folders), None, scratch)?;
     cut.new_parts.iter().try_for_each(|part| depot.write(part))?;
     depot.resolve(kind, &cut.bundle);
     depot.unpack(&cut.bundle)?;

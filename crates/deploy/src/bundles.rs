@@ -23,7 +23,12 @@ pub struct Bundles {
 }
 
 impl Bundles {
-    pub fn cut(source: &Source, dir: &Path, old: Option<&Charter>) -> Result<Self, Error> {
+    pub fn cut(
+        source: &Source,
+        fleet: &Fleet,
+        dir: &Path,
+        old: Option<&Charter>,
+    ) -> Result<Self, Error> {
         let mut cuts = BTreeMap::new();
         for (kind, folders) in bundled_folders(source)? {
             let mut sources = folders.iter().map(|it| source.path().with_file_name(it));
@@ -35,7 +40,10 @@ impl Bundles {
                 return Err(refusal(source.path(), cause));
             }
             let last = old.and_then(|old| old.clauses.bundles.get(&kind)).map(String::as_str);
-            let cut = Depot::beside(&dir.join(FLEET)).cut(source.path(), &folders, last);
+            let (depot, wanted) =
+                (Depot::beside(&dir.join(FLEET)), (&fleet.kinds[&kind], &*folders));
+            let cut = tempfile::tempdir()
+                .and_then(|it| depot.cut(source.path(), wanted, last, it.path()));
             let flaw =
                 |cause| refusal(source.path(), format!("the bundle of kind {kind}: {cause}"));
             cuts.insert(kind.clone(), cut.map_err(flaw)?);
@@ -46,6 +54,13 @@ impl Bundles {
     /// By kind, a hash that changes only with what the folders hold.
     pub fn contents(&self) -> impl Iterator<Item = (String, String)> {
         self.cuts.iter().map(|(kind, cut)| (kind.clone(), cut.content.to_string()))
+    }
+
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.cuts.iter().filter_map(|(kind, cut)| {
+            let cause = cut.uncompiled.as_ref()?;
+            Some(format!("kind {kind}: its bundle is not compiled, which slows each run: {cause}"))
+        })
     }
 
     pub fn add_to(&mut self, clauses: &mut Clauses, fleet: &Fleet, old: Option<&Charter>) {

@@ -299,7 +299,8 @@ impl<'a> Deployment<'a> {
             .map_err(|cause| refusal(source.path(), cause))?,
             ..Clauses::default()
         };
-        self.bundles = Bundles::cut(source, self.dir, old.as_ref())?;
+        self.bundles = Bundles::cut(source, &self.fleet, self.dir, old.as_ref())?;
+        self.warnings.extend(self.bundles.warnings());
         self.bundles.add_to(&mut clauses, &self.fleet, old.as_ref());
         let mut text = Charter::sign(source.text(), &clauses, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {

@@ -3,24 +3,28 @@
 //! An archive is cut where its own bytes say, so an edit changes only the chunks around it.
 
 use std::collections::HashMap;
-use std::io::{self, BufWriter, Read};
+use std::fs;
+use std::io::{self, BufWriter, PipeReader, Read};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::thread;
 
+use corvid_core::fleet::Kind;
 use corvid_core::ids::Hash;
 use corvid_core::packed;
 use fastcdc::v2020::StreamCDC;
 
-use super::{Archive, Depot, Folder, PART_BYTES, Piece, Recipe};
+use super::{Archive, Depot, Folder, PART_BYTES, Piece, Recipe, bytecode, remove_folder};
 
 /// A bundle that has yet to be written.
 pub struct Cut {
     /// The hash of its recipe.
     pub bundle: String,
-    /// The same for equal folders, whichever parts they are made of.
+    /// The same for equal folders, whichever parts they are made of and whichever Python compiled them.
     pub content: Hash,
     pub new_parts: Vec<Vec<u8>>,
+    /// Why its Python modules have no bytecode, which makes each run slower.
+    pub uncompiled: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,6 +48,52 @@ struct Cutter {
 /// An edit touches its own chunk and that of its file's header. Even four of the largest are under 100 kB.
 fn chunks(archive: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     StreamCDC::new(archive, 2 << 10, 8 << 10, 16 << 10).map(|chunk| Ok(chunk?.data))
+}
+
+pub(super) fn hash_of(folder: &Path) -> io::Result<Hash> {
+    let mut hasher = blake3::Hasher::new();
+    corvid_tree::pack(folder, &mut hasher).map_err(io::Error::other)?;
+    Ok(hasher.finalize().into())
+}
+
+fn read_archive(folder: &Path, read: impl FnOnce(PipeReader) -> io::Result<()>) -> io::Result<()> {
+    let (archive, sink) = io::pipe()?;
+    thread::scope(|scope| {
+        let packing = scope.spawn(|| corvid_tree::pack(folder, BufWriter::new(sink)));
+        read(archive)?;
+        packing.join().expect("packing does not panic").map_err(io::Error::other)
+    })
+}
+
+/// Takes the folders as they all were at one moment, or fails. Like a put, it reads twice and compares times.
+/// `take` gets a folder's number, and gives the hash of what it has read.
+fn at_one_moment<T>(
+    folders: &[PathBuf],
+    take: impl FnMut(usize) -> io::Result<(Hash, T)>,
+) -> io::Result<Vec<(Hash, T)>> {
+    let stamps = Vec::from_iter(folders.iter().map(|it| corvid_tree::stamps(it)));
+    let first = folders.iter().map(|it| hash_of(it)).collect::<io::Result<Vec<_>>>()?;
+    let taken = (0..folders.len()).map(take).collect::<io::Result<Vec<_>>>()?;
+    for (k, folder) in folders.iter().enumerate() {
+        if first[k] != taken[k].0 || stamps[k] != corvid_tree::stamps(folder) {
+            let cause = "changed while it was read; try again once it is whole";
+            return Err(io::Error::other(format!("{} {cause}", folder.display())));
+        }
+    }
+    Ok(taken)
+}
+
+/// Gives the hash of each copy, which has no bytecode that could be stale.
+fn copy_modules(sources: &[PathBuf], copies: &[PathBuf]) -> io::Result<Vec<Hash>> {
+    at_one_moment(sources, |k| {
+        fs::create_dir_all(copies[k].with_file_name(""))?;
+        read_archive(&sources[k], |mut archive| {
+            corvid_tree::unpack(&mut archive, &copies[k]).map_err(io::Error::other)?;
+            io::copy(&mut archive, &mut io::sink()).map(drop)
+        })?;
+        Ok((hash_of(&copies[k])?, ()))
+    })?;
+    copies.iter().map(|it| bytecode::remove_unchecked(it).and_then(|()| hash_of(it))).collect()
 }
 
 impl Cutter {
@@ -93,30 +143,13 @@ impl Cutter {
         }
     }
 
-    /// Takes the folders as they all were at one moment, or fails. Like a put, it reads twice and compares times.
     fn take_all(&mut self, folders: &[PathBuf]) -> io::Result<Vec<(Hash, Vec<Place>)>> {
-        let stamps = Vec::from_iter(folders.iter().map(|it| corvid_tree::stamps(it)));
-        let mut first = Vec::<Hash>::new();
-        for folder in folders {
-            let mut hasher = blake3::Hasher::new();
-            corvid_tree::pack(folder, &mut hasher).map_err(io::Error::other)?;
-            first.push(hasher.finalize().into());
-        }
-        let taken = folders.iter().map(|it| self.take(it)).collect::<io::Result<Vec<_>>>()?;
-        for (k, folder) in folders.iter().enumerate() {
-            if first[k] != taken[k].0 || stamps[k] != corvid_tree::stamps(folder) {
-                let cause = "changed while it was read; try again once it is whole";
-                return Err(io::Error::other(format!("{} {cause}", folder.display())));
-            }
-        }
-        Ok(taken)
+        at_one_moment(folders, |k| self.take(&folders[k]))
     }
 
     fn take(&mut self, folder: &Path) -> io::Result<(Hash, Vec<Place>)> {
         let (mut hasher, mut places) = (blake3::Hasher::new(), Vec::<Place>::new());
-        let (archive, sink) = io::pipe()?;
-        thread::scope(|scope| {
-            let packing = scope.spawn(|| corvid_tree::pack(folder, BufWriter::new(sink)));
+        read_archive(folder, |archive| {
             for chunk in chunks(archive) {
                 let chunk = chunk?;
                 hasher.update(&chunk);
@@ -128,26 +161,44 @@ impl Cutter {
                     _ => places.push((part, bytes)),
                 }
             }
-            packing.join().expect("packing does not panic").map_err(io::Error::other)
+            Ok(())
         })?;
         Ok((hasher.finalize().into(), places))
     }
 }
 
 impl Depot {
-    /// Takes folders from beside `fleet_file`. If they are as in the bundle `last`, it gives that one.
+    /// Takes a kind's folders from beside `fleet_file`. If they are as in the bundle `last`, it gives that one.
+    /// It compiles Python in a copy, under `scratch`.
     pub fn cut(
         &self,
         fleet_file: &Path,
-        folders: &[PathBuf],
+        (kind, folders): (&Kind, &[PathBuf]),
         last: Option<&str>,
+        scratch: &Path,
     ) -> io::Result<Cut> {
         let mut cutter = Cutter::default();
         let mut old = last.and_then(|last| self.recipe(last).ok()).unwrap_or_default().0;
         // What is missing or damaged here is cut anew.
         old.retain(|folder| cutter.learn(self, &folder.pieces).is_ok());
-        let sources = Vec::from_iter(folders.iter().map(|it| fleet_file.with_file_name(it)));
-        let taken = folders.iter().cloned().zip(cutter.take_all(&sources)?);
+        let mut sources = Vec::from_iter(folders.iter().map(|it| fleet_file.with_file_name(it)));
+        let (root, mut written, mut uncompiled) = (scratch.join("compiled"), None, None);
+        if sources.iter().any(|it| bytecode::has_modules(it)) {
+            let copies = Vec::from_iter(folders.iter().map(|it| root.join(it)));
+            written = Some(copy_modules(&sources, &copies)?);
+            for Folder { path, pieces, .. } in &old {
+                let last = scratch.join("last");
+                corvid_tree::unpack(self.archive(pieces), &last).map_err(io::Error::other)?;
+                bytecode::remove_unchecked(&last)?;
+                bytecode::inherit(&last, &root.join(path))?;
+                remove_folder(&last)?;
+            }
+            let origin = path::absolute(fleet_file)?.with_file_name("");
+            (sources, uncompiled) = (copies, bytecode::compile(&root, kind, &origin).err());
+        }
+        let taken = cutter.take_all(&sources)?;
+        remove_folder(&root)?;
+        let written = written.unwrap_or_else(|| taken.iter().map(|it| it.0).collect());
         cutter.close();
         let hashes = Vec::from_iter(cutter.closed.iter().map(|part| Hash::of(part)));
         let piece = |(part, bytes)| match part {
@@ -155,17 +206,17 @@ impl Depot {
             Part::New(number) => Piece { part: hashes[number], bytes },
         };
         let mut recipe = Recipe::default();
-        for (path, (hash, places)) in taken {
+        for (path, (hash, places)) in folders.iter().cloned().zip(taken) {
             let same = old.iter().find(|it| it.hash == hash).map(|it| it.pieces.clone());
             let pieces = same.unwrap_or_else(|| places.into_iter().map(piece).collect());
             recipe.0.push(Folder { path, hash, pieces });
         }
-        let contents = Vec::from_iter(recipe.0.iter().map(|folder| (&folder.path, folder.hash)));
+        let contents = Vec::from_iter(folders.iter().zip(written));
         let content = Hash::of(&postcard::to_stdvec(&contents).map_err(io::Error::other)?);
         let (recipe, mut new_parts) = (packed::pack(&recipe), cutter.closed);
         let bundle = Hash::of(&recipe).to_string();
         new_parts.push(recipe);
-        Ok(Cut { bundle, content, new_parts })
+        Ok(Cut { bundle, content, new_parts, uncompiled })
     }
 }
 

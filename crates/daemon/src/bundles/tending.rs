@@ -70,11 +70,16 @@ impl Tending {
         }
         let (bundles, mut outcome) = (&charter.clauses.bundles, Ok(()));
         let mut all = BTreeSet::new();
-        for bundle in bundles.values() {
-            all.extend(self.parts_of(&depot, bundle));
+        // A recipe that comes in names more parts, which may be on the disk already.
+        loop {
+            let known = all.len();
+            all.extend(bundles.values().flat_map(|bundle| self.parts_of(&depot, bundle)));
+            if all.len() == known {
+                break;
+            }
+            self.exchange(handle, &depot, &all).await?;
         }
         if !all.is_empty() {
-            self.exchange(handle, &depot, &all).await?;
             let kinds = Vec::from_iter(bundles.keys().cloned());
             let needed = move |node: &Node, now| {
                 let is_open = |(name, version)| node.inspect(now).has_open_task_of(name, version);
@@ -91,7 +96,9 @@ impl Tending {
             (self.tidied, self.asked) = (handle.now(), BTreeSet::new());
             self.sound.retain(|part| all.contains(part));
             let used = std::mem::take(&mut self.used);
-            on_disk(u64::MAX, move || depot.tidy(&used, &all)).await?;
+            // A recipe that has yet to come may name any part.
+            let parts = used.is_subset(&self.sound).then_some(all);
+            on_disk(u64::MAX, move || depot.tidy(&used, parts.as_ref())).await?;
         }
         outcome
     }
@@ -185,9 +192,8 @@ impl Tending {
         bundle: &str,
     ) -> Result<(), Trouble> {
         self.used.insert(bundle.into());
-        let lacking = Vec::from_iter(
-            self.parts_of(depot, bundle).difference(&self.sound).take(MOST_ASKED).cloned(),
-        );
+        let lacking =
+            Vec::from_iter(self.parts[bundle].difference(&self.sound).take(MOST_ASKED).cloned());
         let has_slots = handle.fleet().node(handle.me()).slots > 0;
         let (copy, hash) = (depot.clone(), bundle.to_owned());
         if lacking.iter().any(|part| !self.asked.contains(part)) {
@@ -231,8 +237,8 @@ impl Tending {
 }
 
 impl Depot {
-    /// Deletes all but these unpacked bundles and these parts.
-    fn tidy(&self, bundles: &BTreeSet<String>, parts: &BTreeSet<String>) -> io::Result<()> {
+    /// Deletes all but these unpacked bundles and, if it is told which, these parts.
+    fn tidy(&self, bundles: &BTreeSet<String>, parts: Option<&BTreeSet<String>>) -> io::Result<()> {
         // An operator may have a folder of this name, so only what is named as a hash is touched.
         let hashes = |folder| {
             let names = fs::read_dir(folder)
@@ -245,6 +251,7 @@ impl Depot {
         for bundle in hashes(self.0.clone()).difference(bundles) {
             self.remove_unpacked(bundle)?;
         }
+        let Some(parts) = parts else { return Ok(()) };
         for part in hashes(self.0.join(PARTS)).difference(parts).map(|part| self.part(part)) {
             if part.metadata()?.ctime() + GRACE_S < Timestamp::now().as_second() {
                 fs::remove_file(part)?;

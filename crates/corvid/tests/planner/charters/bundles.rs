@@ -408,3 +408,57 @@ fn a_start_removes_what_was_half_unpacked_though_no_kind_has_a_bundle() {
     fleet.0.restart("r1");
     fleet.until("r1", "nodes --stale", |_| !bundles.join("draft").exists());
 }
+
+#[test]
+fn a_change_under_the_same_version_moves_little_too() {
+    let fleet = Deployed::of(2, 2);
+    fleet.sign_bundle(1, "one");
+    fleet.until_unpacked("r2", "one");
+    // The first parts leave the stores, and a new start knows only the parts that it has looked at.
+    for node in ["r1", "r2"] {
+        fleet.0.fleet.node(node).kill();
+        fs::remove_dir_all(fleet.0.fleet.node(node).dir().join("data")).unwrap();
+    }
+    ["r1", "r2"].into_iter().for_each(|node| fleet.0.restart(node));
+    fleet.0.write("app/a-word", "two");
+    fleet.0.run("r1", "init fleet.toml --dir desk --same-output tell").exits(0);
+    fleet.copy("desk/bundles", "r1");
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_unpacked("r2", "two");
+    assert_eq!(fleet.told_on("r2", "first"), "two");
+    let moved = fleet.bytes_of_parts("r1");
+    assert!((1..100_000).contains(&moved), "{moved}");
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn python_runs_from_bytecode_but_never_from_stale_bytecode() {
+    let fleet = Deployed::of(1, 1);
+    let names = ["timed", "unchecked", "checked", "plain"];
+    let write = |text| names.map(|name| fleet.0.write(&format!("app/{name}.py"), text));
+    write("WORD = 'old'");
+    let compile = "import os, py_compile as p
+for name, mode in [('timed', 1), ('checked', 2), ('unchecked', 3)]:
+    os.utime(name + '.py', (946684800, 946684800))
+    p.compile(name + '.py', invalidation_mode=p.PycInvalidationMode(mode))";
+    let mut python = Command::new("python3");
+    python.args(["-c", compile]).env("PATH", "/usr/local/bin:/usr/bin:/bin");
+    assert!(python.current_dir(fleet.0.path("app")).status().unwrap().success());
+    fleet.0.write("app/template.py", "{% no Python %}");
+    // The run cannot compile any source.
+    let script = "cd ${0%/*}; python3 -c 'import importlib.machinery as m
+m.SourceFileLoader.source_to_code = None
+import timed, unchecked, checked, plain
+print(timed.WORD, unchecked.WORD, checked.WORD, plain.WORD)' 2>&1 || :";
+    write("WORD = 'new'");
+    fleet.unpack_on_lone_rover(script, &kind(1));
+    assert_eq!(fleet.told_on("r1", "first"), "new new new new\n");
+
+    write("WORD = 'end'");
+    fleet.0.write("app/a-word", "two");
+    fleet.0.run("r1", "init fleet.toml --dir desk --same-output tell").exits(0);
+    fleet.copy("desk/bundles", "r1");
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_unpacked("r1", "two");
+    assert_eq!(fleet.told_on("r1", "second"), "end end end end\n");
+}
