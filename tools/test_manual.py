@@ -168,7 +168,7 @@ class Manual(unittest.TestCase):
         self.assertRegex(printed, r"results go to +lander-1 \([^)]*\)\n")
 
     def test_the_operators_guide_can_be_followed(self) -> None:
-        self.assertIn("all verified", follow("operating.md"))
+        self.assertRegex(follow("operating.md"), r"(?s)all verified.*\na frame\n")
 
 
 if __name__ == "__main__":

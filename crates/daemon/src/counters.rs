@@ -1,6 +1,9 @@
-//! What the driver counts, for metrics. Every count starts at 0 with the node.
+//! What the driver counts, for operators. Every count starts at 0 with the node.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use corvid_link::FailedCalls;
 
 #[derive(Debug, Default)]
 pub struct Counter(AtomicU64);
@@ -24,6 +27,8 @@ macro_rules! counters {
         #[derive(Debug, Default)]
         pub struct Counters {
             $(#[doc = $help] pub $name: Counter,)*
+            /// Set once the links have started.
+            pub failed_calls: OnceLock<FailedCalls>,
         }
 
         impl Counters {

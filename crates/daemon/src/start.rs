@@ -74,6 +74,7 @@ pub fn run(
     config.roster.revoked.extend(retirement::names(&handle, &node));
     config.roster.revoked.extend(revocations::at_start(setup, &node));
     let links = runtime.block_on(Links::start(config))?;
+    handle.counters().failed_calls.get_or_init(|| links.failed_calls());
     let roster = links.roster_handle();
     runtime.spawn(retirement::enforce(handle.clone(), roster.clone()));
     retirement::declare(&handle, &setup.charter);

@@ -112,9 +112,10 @@ impl Place {
     pub fn listen(&self) -> SocketAddr {
         let ip = match self.host.parse() {
             Ok(ip) if IpAddr::is_loopback(&ip) => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // This takes both families, and a name may stand for either.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.link_port())
     }

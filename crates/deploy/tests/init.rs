@@ -50,7 +50,7 @@ fn nodes_that_share_a_machine_get_their_own_ports_and_secrets() {
     let (first, second) = (desk.settings("r-1"), desk.settings("r-2"));
     assert_eq!(first.peers["r-2"], "alpha:7423");
     assert_eq!(first.peers["r-3"], "[fd00::3]:7421");
-    assert_eq!(second.listen.unwrap().to_string(), "0.0.0.0:7423");
+    assert_eq!(second.listen.unwrap().to_string(), "[::]:7423");
     assert_eq!(second.api.listen.to_string(), "127.0.0.1:7422");
     let credential = |settings: &Settings| fs::read(&settings.api.credential).unwrap();
     assert_ne!(credential(&first), credential(&second));

@@ -42,9 +42,9 @@ impl Address {
             // The kernel doubles its wait between tries, and would sleep through a contact.
             calls.push(timeout(limit, connect(address)));
         }
-        let mut failure = io::Error::new(io::ErrorKind::NotFound, "its name has no address");
+        let mut failure = io::Error::new(io::ErrorKind::NotFound, "its host name has no address");
         while let Some(call) = calls.next().await {
-            match call.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            match call.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
                 Ok(socket) => return Ok(socket),
                 Err(cause) => failure = cause,
             }

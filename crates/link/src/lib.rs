@@ -31,7 +31,7 @@ pub use address::Address;
 pub use files::{write_private, write_program};
 pub use handshake::{Channel, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
 pub use keys::{Authority, Credentials, KeyError};
-pub use links::{Config, Links, RosterHandle, StartError};
+pub use links::{Config, FailedCalls, Links, RosterHandle, StartError};
 pub use notary::Notary;
 pub use payload::Payload;
 pub use roster::{Revoked, Roster};

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use corvid_api::{Contact, Letters, NodeStatus, RefusedLetters, ViewQuery, words};
 use corvid_formats::values::show_size;
 
@@ -63,6 +65,15 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             &reported,
             &node.runway_s.map_or("-".to_owned(), words::span),
         ]);
+    }
+    let mut unreached = BTreeMap::<_, Vec<_>>::new();
+    for NodeStatus { node, failed_call, .. } in nodes.iter().filter(|it| !it.retired) {
+        if let Some(cause) = failed_call {
+            unreached.entry(cause).or_default().push(node);
+        }
+    }
+    for (cause, nodes) in unreached {
+        text.line(format!("calls to {} fail: {cause}", words::some_of(nodes.iter(), 10)));
     }
     for node in nodes.iter().filter(|node| node.lost_packs > 0) {
         text.line(words::loss(&node.node, node.lost_packs));

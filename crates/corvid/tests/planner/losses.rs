@@ -23,6 +23,8 @@ fn what_went_with_a_retired_node_is_called_lost() {
     basin.run("r1", "retire r3 --linked").exits(0).says("lost with r3: ");
     basin.run("r1", "nodes").says("lost with r3: ");
     assert!(matches!(lost_packs(basin.run("r1", "nodes --json")), Some(1..=2)));
+    let metrics = basin.http("GET /metrics", Some(&basin.credential("r1")), b"").1;
+    assert!(metrics.lines().any(|it| matches!(it, "corvid_lost_packs 1" | "corvid_lost_packs 2")));
     basin.run("r1", "why t").says("was lost with r3 (retired)");
     basin.run("r1", "where t").exits(3).says("it went with r3");
     basin.run("r1", "tasks sol").says("lost");

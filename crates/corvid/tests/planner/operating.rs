@@ -1,6 +1,8 @@
 //! Changing a fleet while it is partitioned.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 use crate::support::{Basin, Ran};
 
@@ -147,4 +149,96 @@ fn a_node_says_whether_its_scripts_run_twice_and_one_whose_bytes_vary_finishes_i
     let cost = "second runs add about 30m of slot time";
     basin.submit("r2", "many", &[("t/{i}", "clock", many)]).exits(0).says(cost).says("CAP_BPF");
     basin.run("r2", "check plan.toml").exits(0).says(cost).says("1.0 slot-hours");
+}
+
+#[test]
+fn nodes_tells_why_a_call_failed() {
+    let basin = Basin::of(2);
+    basin.isolate("r1");
+    // It is bound, so no other test takes the port, and it does not listen.
+    let deaf = tokio::net::TcpSocket::new_v4().unwrap();
+    deaf.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut settings = basin.fleet.node("r1").settings().clone();
+    settings.radios.clear();
+    settings.peers = [("r2".into(), deaf.local_addr().unwrap().to_string())].into();
+    fs::write(basin.fleet.node("r1").dir().join("node.toml"), settings.to_toml().unwrap()).unwrap();
+    basin.restart("r1");
+    basin.until("r1", "nodes --stale", |ran| ran.mentions("calls to r2 fail: Connection refused"));
+}
+
+#[test]
+fn the_example_alerts_have_their_series_and_those_follow_the_fleet() {
+    let basin = Basin::of(3);
+    let page = || basin.http("GET /metrics", Some(&basin.credential("r1")), b"").1;
+    let value = |series: &str| {
+        let page = page();
+        let line = page.lines().find(|it| it.starts_with(&format!("corvid_{series}")))?;
+        line.rsplit(' ').next()?.parse::<f64>().ok()
+    };
+    let until = |series: &str, wanted: &dyn Fn(f64) -> bool| {
+        basin.until("r1", "nodes --stale", |_| value(series).is_some_and(wanted));
+    };
+    until("node_contact_seconds{node=\"r3\"}", &|age| age == 0.0);
+    until("node_runway_seconds{node=\"r3\"}", &f64::is_infinite);
+    until("lost_packs", &|packs| packs == 0.0);
+
+    let task = "name = 't'\nkind = 'copy'\ninputs = ['raw']\nruntime = '1s'\noutput_size = '1 kB'";
+    basin.write("p.toml", format!("name = 'p'\n[[tasks]]\n{task}\ndeadline = '2s'"));
+    basin.run("r1", "submit p.toml").exits(0);
+    // Nodes may disagree a little about the time.
+    until("due_seconds", &|left| left < -5.0);
+    until("late_tasks", &|tasks| tasks == 0.0);
+    basin.put("r1", "raw", "frame");
+    until("late_tasks", &|tasks| tasks == 1.0);
+
+    let (page, rules) = (page(), include_str!("../../../../examples/deploy/alerts.yml"));
+    let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    for name in words.filter(|it| it.starts_with("corvid_")) {
+        assert!(page.contains(&format!("# TYPE {name} ")), "{name}");
+    }
+
+    basin.isolate("r1");
+    until("node_contact_seconds{node=\"r3\"}", &|age| age > 0.0 && age.is_finite());
+    until("node_heard_seconds{node=\"r3\"}", &|age| age > 0.0 && age.is_finite());
+    let room = value("room_bytes").unwrap();
+    basin.put("r1", "unsaved", &"x".repeat(2_000_000));
+    until("room_bytes", &|left| left < room - 1e6);
+    basin.run("r1", "retire r3").exits(0);
+    assert_eq!(value("node_heard_seconds{node=\"r3\"}"), None);
+}
+
+/// By the manual's steps. The backup is then the fleet's only copy of anything.
+#[test]
+#[ignore = "needs rsync"]
+fn a_backup_brings_back_data_and_results_that_no_other_node_has() {
+    let basin = Basin::of(2);
+    basin.exec("r1", &["put", "raw", "-", "--wait"], b"frame").exits(0);
+    basin.submit("r1", "sol", &[("t/{1..3}", "copy", "inputs = ['raw']")]).exits(0);
+    basin.run("r1", "get --plan sol -o before --follow").exits(0);
+    let data = |node| basin.fleet.node(node).dir().join("data/");
+    let rsync = |from: PathBuf, to: PathBuf| {
+        let mut rsync = Command::new("rsync");
+        rsync.args(["-aS", "--delete", "--modify-window=-1", "--exclude=/work"]).args([from, to]);
+        rsync.status().unwrap().success()
+    };
+    // Files may vanish under the first pass.
+    rsync(data("r1"), basin.path("backup"));
+    basin.exec("r1", &["put", "between", "-", "--wait"], b"the passes").exits(0);
+    basin.fleet.kill_all();
+    assert!(rsync(data("r1"), basin.path("backup")));
+    basin.run("r1", "fsck backup").exits(0).says("all verified");
+
+    for node in ["r1", "r2"] {
+        fs::remove_dir_all(data(node)).unwrap();
+    }
+    assert!(rsync(basin.path("backup/"), data("r1")));
+    for node in ["r1", "r2"] {
+        basin.restart(node);
+    }
+    for (name, bytes) in [("raw", "frame"), ("between", "the passes"), ("t/3", "frame")] {
+        assert_eq!(basin.until("r2", &format!("get {name}"), |ran| ran.code == 0).out, bytes);
+    }
+    basin.submit("r2", "next", &[("u", "copy", "inputs = ['t/1']")]).exits(0);
+    basin.run("r2", "get --plan next -o after --follow").exits(0);
+    assert_eq!(basin.read("after/u"), "frame");
 }

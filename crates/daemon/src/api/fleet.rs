@@ -82,12 +82,14 @@ pub async fn nodes(
     let handle = api.handle.clone();
     api.view(query.stale, move |node| {
         let (lost, correspondents) = (node.lost_packs(), node.correspondents());
+        let failed_calls = handle.counters().failed_calls.get();
         let status = |id| {
             let (spec, report) = (node.fleet().node(id), node.report(id));
             NodeStatus {
                 node: spec.name.clone(),
                 role: node.fleet().role_name(id).into(),
                 linked: report.linked,
+                failed_call: failed_calls.filter(|_| !report.linked).and_then(|it| it.to(id)),
                 retired: node.is_retired(id),
                 lost_packs: lost.get(&id).copied().unwrap_or(0),
                 heard_s: node.heard(id).map(view::seconds),

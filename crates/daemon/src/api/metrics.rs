@@ -1,12 +1,15 @@
 //! Prometheus metrics, in its text format.
 
+use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use corvid_api::{PlanStatus, TaskState};
+use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Inspector;
+use corvid_core::time::Millis;
 
 use super::refusal::Result;
 use super::{Api, view};
@@ -76,7 +79,47 @@ fn of_node(node: &Inspector) -> Page {
         "Datasets that are not yet stowed. The node's memory follows this.",
         node.items_in_memory(),
     );
+    // To tell more than this exactly, it would read many packs' records.
+    let exact_up_to = node.fleet().node(knowledge.me).storage_bytes / 10;
+    page.gauge(
+        "storage_bytes",
+        "The node's `storage`.",
+        node.fleet().node(knowledge.me).storage_bytes,
+    );
+    page.gauge(
+        "room_bytes",
+        "The raw data that the node can still take. Above a tenth of its storage, it may take more.",
+        node.room_to_put("", exact_up_to),
+    );
+    page.gauge(
+        "lost_packs",
+        "Packs whose keepers are all retired.",
+        node.lost_packs().values().sum::<u32>(),
+    );
+    add_nodes(&mut page, node);
     page
+}
+
+/// What this node knows of the whole fleet, since a rover that is out of reach cannot be scraped.
+fn add_nodes(page: &mut Page, node: &Inspector) {
+    let (fleet, me) = (node.fleet(), node.knowledge().me);
+    let parted = BTreeMap::from_iter(node.neighbours().into_iter().map(|it| (it.node, it.parted)));
+    let mut add = |name, help, time: &dyn Fn(NodeId) -> Option<Millis>| {
+        page.family(name, "gauge", help);
+        for id in fleet.ids().filter(|&id| !node.is_retired(id)) {
+            let seconds = time(id).map_or("+Inf".into(), |it| view::seconds(it).to_string());
+            page.sample(name, &[("node", &fleet.node(id).name)], seconds);
+        }
+    };
+    add("node_heard_seconds", "The age of the newest word from a node, by any way.", &|id| {
+        if id == me { Some(0) } else { node.heard(id) }
+    });
+    add("node_contact_seconds", "How long ago this start was last linked to a node.", &|id| {
+        if id == me { Some(0) } else { parted.get(&id).map(|it| it.unwrap_or(0)) }
+    });
+    add("node_runway_seconds", "How long until a node must refuse raw data.", &|id| {
+        node.report(id).runway
+    });
 }
 
 /// The figures of one plan, or the sum of several.
@@ -88,15 +131,20 @@ struct Series {
     flagged: u64,
     withdrawn: u64,
     outdated: u64,
+    late: u64,
+    due_in_s: Option<f64>,
     is_open: bool,
 }
 
 impl Series {
-    fn of(PlanStatus { plan, name, counts, flagged, withdrawn, outdated, .. }: PlanStatus) -> Self {
+    fn of(status: PlanStatus) -> Self {
+        let PlanStatus { plan, name, counts, flagged, withdrawn, outdated, late, due_in_s, .. } =
+            status;
         let tasks = TaskState::ALL.map(|state| counts.of(state).into());
         let is_open = counts.waiting + counts.local + counts.saved + counts.failing > 0;
-        let [flagged, withdrawn, outdated] = [flagged, withdrawn, outdated].map(u64::from);
-        Self { plan, name, tasks, flagged, withdrawn, outdated, is_open }
+        let [flagged, withdrawn, outdated, late] =
+            [flagged, withdrawn, outdated, late].map(u64::from);
+        Self { plan, name, tasks, flagged, withdrawn, outdated, late, due_in_s, is_open }
     }
 }
 
@@ -114,6 +162,7 @@ fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
         earlier.flagged += plan.flagged;
         earlier.withdrawn += plan.withdrawn;
         earlier.outdated += plan.outdated;
+        earlier.late += plan.late;
         for (sum, tasks) in earlier.tasks.iter_mut().zip(plan.tasks) {
             *sum += tasks;
         }
@@ -139,6 +188,15 @@ fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
         it.withdrawn
     });
     add("outdated_tasks", "A plan's tasks that are built on a replaced result.", |it| it.outdated);
+    add("late_tasks", "A plan's tasks that were accepted after their deadline.", |it| it.late);
+    let help =
+        "Until the first deadline of a plan's tasks on their way. Negative once that is past.";
+    page.family("due_seconds", "gauge", help);
+    for Series { plan, name, due_in_s, .. } in &plans {
+        if let Some(seconds) = due_in_s {
+            page.sample("due_seconds", &[("plan", plan), ("name", name)], seconds);
+        }
+    }
 }
 
 #[derive(Default)]

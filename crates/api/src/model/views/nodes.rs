@@ -12,6 +12,9 @@ pub struct NodeStatus {
     pub role: String,
     /// The answering node is in contact with it now.
     pub linked: bool,
+    /// Why the answering node's last call to it failed, while they are not in contact.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_call: Option<String>,
     /// An operator has given up on it.
     pub retired: bool,
     /// How many packs went with it, if it is retired.

@@ -419,7 +419,9 @@ fn a_change_under_the_same_version_moves_little_too() {
         fleet.0.fleet.node(node).kill();
         fs::remove_dir_all(fleet.0.fleet.node(node).dir().join("data")).unwrap();
     }
-    ["r1", "r2"].into_iter().for_each(|node| fleet.0.restart(node));
+    for node in ["r1", "r2"] {
+        fleet.0.restart(node);
+    }
     fleet.0.write("app/a-word", "two");
     fleet.0.run("r1", "init fleet.toml --dir desk --same-output tell").exits(0);
     fleet.copy("desk/bundles", "r1");

@@ -1,0 +1,51 @@
+# Prometheus rules for a fleet. Scrape the landers: each also tells what it knows of the rovers.
+#
+#   rule_files: [alerts.yml]
+#   scrape_configs:
+#     - job_name: corvid
+#       authorization: { credentials_file: lander-1.credential }  # a copy of the node's `credential`
+#       static_configs: [{ targets: ["127.0.0.1:7420"] }]
+groups:
+  - name: corvid
+    rules:
+      - alert: CorvidDown
+        expr: up{job="corvid"} == 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. See its log."
+      - alert: CorvidPacksLost
+        expr: corvid_lost_packs > 0
+        annotations:
+          summary: "{{ $value }} packs went with retired nodes. See `corvid nodes`."
+      - alert: CorvidRoomLow
+        expr: corvid_room_bytes < corvid_storage_bytes / 20
+        for: 15m
+        annotations:
+          summary: "{{ $labels.instance }} can take {{ $value | humanize }}B more. Release old data."
+      - alert: CorvidRunwayShort
+        expr: min by (node) (corvid_node_runway_seconds) < 14 * 86400
+        annotations:
+          summary: "{{ $labels.node }} fills up in {{ $value | humanizeDuration }}. It needs more contacts."
+      # Set this above the longest gap that the terrain makes.
+      - alert: CorvidNodeSilent
+        expr: min by (node) (corvid_node_heard_seconds) > 36 * 3600
+        for: 1h
+        annotations:
+          summary: "No word from {{ $labels.node }} in 36 hours, or ever. See `corvid nodes`."
+      - alert: CorvidPlanOverdue
+        expr: max by (plan, name) (corvid_due_seconds) < 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.name }} has open tasks past their deadline. See `corvid status`."
+      - alert: CorvidTasksLate
+        expr: max by (plan, name) (delta(corvid_late_tasks{plan!="earlier"}[1h])) > 0
+        annotations:
+          summary: "Tasks of {{ $labels.name }} were accepted after their deadline."
+      - alert: CorvidResultsDiffer
+        expr: max by (plan, name) (delta(corvid_flagged_tasks{plan!="earlier"}[1h])) > 0
+        annotations:
+          summary: "Tasks of {{ $labels.name }} were flagged. See `corvid status`."
+      - alert: CorvidDiskRots
+        expr: increase(corvid_rotten_packs_total[1d]) > 0 or corvid_damage_found > 0
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its store. Check the drive."
