@@ -47,6 +47,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Choosing a plan's witnesses](decisions/choosing-witnesses.md)
 - [CI runs side by side](decisions/ci-side-by-side.md)
 - [Collapsing old state](decisions/collapse.md)
+- [Compiling a bundle's Python](decisions/compiling-bundles.md)
 - [Confirming an unsure run](decisions/confirming-unsure-runs.md)
 - [Copy tokens](decisions/copy-tokens.md)
 - [Data that no task reads](decisions/data-that-no-task-reads.md)
