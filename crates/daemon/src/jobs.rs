@@ -24,7 +24,7 @@ use self::guarding::Guarded;
 use self::screening::Verdict;
 use crate::checkpoints;
 use crate::handle::{Answer, Handle, INLINE_BYTES, Kinds, on_disk};
-use crate::programs::Guard;
+use crate::programs::{Baseline, Guard};
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
 /// such as a full disk, does not become a busy loop.
@@ -104,6 +104,8 @@ struct Reins {
     taken: Taken,
     /// As they were when the node made the job.
     kinds: Kinds,
+    /// If it was taken while the job waited for its slot.
+    baseline: Option<Baseline>,
 }
 
 impl Jobs {
@@ -113,7 +115,7 @@ impl Jobs {
         if slots > 0 && handle.fleet().kinds.values().any(|kind| kind.command.is_some()) {
             runtime.spawn(tell_whether_sure(handle.clone(), runner.clone()));
         }
-        runtime.spawn(checkpoints::sweep(handle.clone()));
+        runtime.spawn(checkpoints::sweep(handle.clone(), runner.clone()));
         let slots = Arc::new(Semaphore::new(slots));
         Self { handle, runner, runtime, slots, running: HashMap::new() }
     }
@@ -130,6 +132,7 @@ impl Jobs {
             suspended: suspended.subscribe(),
             taken: taken.clone(),
             kinds: self.handle.kinds(),
+            baseline: None,
         };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
         // Opened before the node's next step, so that no eviction can take an input away.
@@ -137,14 +140,25 @@ impl Jobs {
         let (handle, runner) = (self.handle.clone(), self.runner.clone());
         let slots = self.slots.clone();
         let task = async move {
-            if must_wait {
-                tokio::select! {
-                    biased;
-                    _ = &mut reins.stopped => return handle.tell(Event::Aborted(job.id)),
-                    slot = slots.acquire_owned() => *reins.taken.lock() = slot.ok(),
-                    () = tokio::time::sleep(SLOT_PATIENCE) => return handle.tell(Event::Aborted(job.id)),
-                }
-            }
+            let in_turn = async {
+                !must_wait
+                    || tokio::select! {
+                        biased;
+                        _ = &mut reins.stopped => false,
+                        slot = slots.acquire_owned() => { *reins.taken.lock() = slot.ok(); true }
+                        () = tokio::time::sleep(SLOT_PATIENCE) => false,
+                    }
+            };
+            // So the slot need not stand still for the look at the program.
+            let ahead = async {
+                let Kinds { fleet, programs } = &reins.kinds;
+                let kind = fleet.kinds.get(&job.kind).filter(|_| must_wait)?;
+                Guarded::new(programs, &job.kind, kind).baseline().await.ok()
+            };
+            let (true, baseline) = tokio::join!(biased; in_turn, ahead) else {
+                return handle.tell(Event::Aborted(job.id));
+            };
+            reins.baseline = baseline;
             let ended =
                 async { screen_and_run(&handle, &runner, &job, readers?, reins).await }.await;
             let counters = handle.counters();
@@ -212,7 +226,7 @@ impl Jobs {
 }
 
 async fn tell_whether_sure(handle: Handle, runner: Arc<Runner>) {
-    let doubt = on_disk(u64::MAX, move || runner.doubt()).await;
+    let doubt = runner.doubt().await;
     match &doubt {
         Ok(None) => tracing::info!("runs here are sure"),
         Ok(Some(cause)) => tracing::warn!(%cause, "runs here are unsure, so scripts run twice"),
@@ -274,12 +288,15 @@ async fn run(
     runner: &Runner,
     job: &Job,
     readers: Vec<Reader>,
-    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs } }: Reins,
+    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, baseline }: Reins,
 ) -> Result<Event, JobError> {
     let kind = fleet.kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
     let guarded = Guarded::new(&programs, &job.kind, kind);
-    let baseline = guarded.baseline().await?;
+    let baseline = match baseline {
+        Some(early) => early,
+        None => guarded.baseline().await?,
+    };
     let program = corvid_runner::Installed { kind, bundle: baseline.bundle.clone() };
     let (has_progressed, progress, mut has_rotted) = (AtomicBool::new(false), Notify::new(), false);
     // Rot can pass, as in a page of memory, and a checkpoint would outlast it.

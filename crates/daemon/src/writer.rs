@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use corvid_core::io::Event;
 use corvid_core::planted::Bug;
+use corvid_runner::{checkpoint_bytes, kept_input_bytes};
 use corvid_store::{Committer, Usage};
 
 use crate::handle::Handle;
@@ -123,8 +124,8 @@ impl Writer {
         // Without the room that is on its way back, the node would delete as much again.
         let free_bytes =
             free_bytes + garbage_bytes + partial_bytes + self.handle.counters().spool_bytes.get();
-        let metadata_bytes =
-            metadata_bytes + corvid_runner::checkpoint_bytes(&self.handle.settings().work_folder());
+        let work = self.handle.settings().work_folder();
+        let metadata_bytes = metadata_bytes + checkpoint_bytes(&work) + kept_input_bytes(&work);
         self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
         Ok(())
     }

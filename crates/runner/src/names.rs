@@ -106,6 +106,7 @@ pub fn input_files(job: &Job, kind: &Kind) -> Vec<InputFile> {
             path,
             size: extent.blob.size,
             form,
+            kept: None,
         }
     });
     files.collect()

@@ -2,19 +2,20 @@
 //!
 //! A mount could do that only where the node may make namespaces. So each process of a task inherits a
 //! descriptor of the folder, and [`ANCHOR`] leads through that. Runtimes close what they do not know
-//! before they start a child, so a filter keeps this one open.
+//! before they start a child, so a filter keeps this one open. The warden is under that filter too,
+//! since the kernel takes longer to install one than to run a tiny task.
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use libc::{BPF_JA, BPF_JMP, BPF_RET, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS};
 use rustix::fs::{Mode, OFlags};
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
-use seccompiler::SeccompCmpOp::{Eq, Ge, Le};
+use rustix::process::geteuid;
+use seccompiler::SeccompCmpOp::{Eq, Ge, Le, Ne};
 use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompFilter, sock_filter};
 
 use super::{calls, folder, sys};
@@ -25,18 +26,25 @@ type Failure = Box<dyn Error + Send + Sync>;
 /// A call, and what must hold of its arguments.
 type Case<'a> = (i64, &'a [(u8, SeccompCmpOp, u64)]);
 
-/// The descriptor for a task to inherit. Any change of the slot's mounts calls for a new one.
-pub fn open(order: &Order) -> io::Result<OwnedFd> {
+const UNMARKED: (u8, SeccompCmpOp, u64) = (5, Ne, sys::UNHELD);
+const OWNER_CALLS: &[Case] = &[
+    (libc::SYS_fchown, &[]),
+    (libc::SYS_fchownat, &[]),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_chown, &[]),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_lchown, &[]),
+];
+
+/// Has the descriptor lead to the run's folder. Any change of the slot's mounts calls for that.
+pub fn open(order: &Order) -> io::Result<()> {
     let run = rustix::fs::open("..", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    let anchor = fcntl_dupfd_cloexec(run, DESCRIPTOR).ok();
-    let anchor = anchor.filter(|it| it.as_raw_fd() == DESCRIPTOR).ok_or_else(|| {
+    sys::set_anchor(run.as_fd()).map_err(|_| {
         io::Error::other(format!("tasks need descriptor {DESCRIPTOR}; raise `ulimit -n` to 1024"))
     })?;
-    fcntl_setfd(&anchor, FdFlags::empty())?;
     let link = Path::new(ANCHOR).join(BUNDLE);
     fs::remove_file(&link).or_else(folder::ignore_missing)?;
-    order.bundle.iter().try_for_each(|bundle| symlink(&bundle.folder, &link))?;
-    Ok(anchor)
+    order.bundle.iter().try_for_each(|bundle| symlink(&bundle.folder, &link))
 }
 
 /// The path by which the task knows its program.
@@ -45,8 +53,8 @@ pub fn path_of(program: &Path, order: &Order) -> PathBuf {
     inner.map_or(program.to_owned(), |it| Path::new(ANCHOR).join(BUNDLE).join(it))
 }
 
-/// The filter for a task's processes, unless the machine allows none.
-pub fn filter() -> Option<BpfProgram> {
+/// Puts this process and its tasks under the filter. Not every machine allows one.
+pub fn guard() -> Result<(), Failure> {
     let (kept, last) = (DESCRIPTOR as u64, u32::MAX.into());
     let ignored = answering(
         0,
@@ -55,32 +63,36 @@ pub fn filter() -> Option<BpfProgram> {
             (libc::SYS_fcntl, &[(0, Eq, kept), (1, Eq, libc::F_SETFD as u64)]),
             (libc::SYS_ioctl, &[(0, Eq, kept), (1, Eq, libc::FIOCLEX as _)]),
             // This is glibc's `closefrom`. If it failed, that would try for ever to close each one.
-            (libc::SYS_close_range, &[(0, Le, kept), (1, Eq, last), (2, Eq, 0)]),
+            (libc::SYS_close_range, &[(0, Le, kept), (1, Eq, last), (2, Eq, 0), UNMARKED]),
         ],
     );
     // Other callers then close one at a time, as they do on older kernels.
-    let missing =
-        answering(libc::ENOSYS, &[(libc::SYS_close_range, &[(0, Le, kept), (1, Ge, kept)])]);
+    let missing = answering(
+        libc::ENOSYS,
+        &[(libc::SYS_close_range, &[(0, Le, kept), (1, Ge, kept), UNMARKED])],
+    );
     // The paths would lead nowhere from then on.
     let replacing = answering(
         libc::EBADF,
         &[
             #[cfg(target_arch = "x86_64")]
             (libc::SYS_dup2, &[(1, Eq, kept)]),
-            (libc::SYS_dup3, &[(1, Eq, kept)]),
+            (libc::SYS_dup3, &[(1, Eq, kept), UNMARKED]),
         ],
     );
     let allow = sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: SECCOMP_RET_ALLOW };
-    let rest = calls::filter_for_root().unwrap_or(vec![allow]);
-    let program = [ignored.ok()?, missing.ok()?, replacing.ok()?, rest].concat();
-    sys::succeeds_in_child(|| seccompiler::apply_filter(&program).is_ok()).then_some(program)
+    // A task of root has no capabilities, but tools such as `tar` go by its user id, and fail if they
+    // cannot give files away. No result keeps owners, so those calls succeed and do nothing.
+    let owning = if geteuid().is_root() { answering(0, OWNER_CALLS)? } else { Vec::new() };
+    Ok(seccompiler::apply_filter(&[ignored?, missing?, replacing?, owning, vec![allow]].concat())?)
 }
 
 /// Steps that give these calls that error, and go on past their own end for any other.
 fn answering(error: i32, cases: &[Case]) -> Result<BpfProgram, Failure> {
     let mut rules = BTreeMap::new();
     for (call, tests) in cases {
-        rules.insert(*call, vec![calls::all_of(tests.to_vec())?]);
+        let rule = (!tests.is_empty()).then(|| calls::all_of(tests.to_vec()));
+        rules.insert(*call, Vec::from_iter(rule.transpose()?));
     }
     let (answer, processor) = (SeccompAction::Errno(error as u32), env::consts::ARCH.try_into()?);
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, answer, processor)?;

@@ -5,13 +5,10 @@ use std::env;
 use std::error::Error;
 
 use libc::{BPF_JA, BPF_JMP};
-use rustix::process::geteuid;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch, sock_filter,
 };
-
-use super::sys;
 
 /// Its number here, that for a 32-bit x86 program, and that for a 32-bit ARM one.
 type Call = (i64, i64, i64);
@@ -39,14 +36,6 @@ const DENIED: &[Call] = &[
     (libc::SYS_shmget, 395, 307),
     (libc::SYS_shmat, 397, 305),
     (libc::SYS_shmctl, 396, 308),
-];
-const OWNER_CALLS: &[i64] = &[
-    libc::SYS_fchown,
-    libc::SYS_fchownat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_chown,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lchown,
 ];
 const SOCKET: Call = (libc::SYS_socket, 359, 281);
 const SOCKET_PAIR: Call = (libc::SYS_socketpair, 360, 288);
@@ -112,18 +101,6 @@ fn filter(sockets: Sockets, processor: TargetArch) -> Result<BpfProgram, Failure
     first[KILLS_OTHERS] = sock_filter { code: (BPF_JMP | BPF_JA) as u16, jt: 0, jf: 0, k };
     second[NAMES_PROCESSOR].k = narrow_processor;
     Ok([first, second].concat())
-}
-
-/// A task of root has no capabilities, but tools such as `tar` go by its user id, and fail if they cannot give
-/// files away. No result keeps owners, so under this filter those calls succeed and do nothing.
-pub fn filter_for_root() -> Option<BpfProgram> {
-    let calls = OWNER_CALLS.iter().map(|&call| (call, Vec::new())).collect();
-    let processor = env::consts::ARCH.try_into().ok().filter(|_| geteuid().is_root())?;
-    let filter =
-        SeccompFilter::new(calls, SeccompAction::Allow, SeccompAction::Errno(0), processor);
-    let mut program = BpfProgram::try_from(filter.ok()?).ok()?;
-    program[KILLS_OTHERS].k = libc::SECCOMP_RET_ALLOW;
-    sys::succeeds_in_child(|| seccompiler::apply_filter(&program).is_ok()).then_some(program)
 }
 
 fn rules(sockets: Sockets, number: fn(Call) -> i64) -> Result<Rules, Failure> {

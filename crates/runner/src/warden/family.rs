@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,6 +19,7 @@ use rustix::process::{
     kill_process_group, wait, waitid, waitpid,
 };
 
+use super::sys;
 use crate::machine;
 
 thread_local! {
@@ -73,6 +75,26 @@ impl Process {
         let folder = self.folder();
         fs::read(folder.join("comm")).is_ok_and(|name| name == b"sleep\n")
             && file(&folder.join("exe")).is_some_and(|it| file("/bin/sleep".as_ref()) == Some(it))
+    }
+}
+
+/// The task's processes, kept up to date for next to nothing while they all sleep.
+#[derive(Default)]
+pub struct Census {
+    pub all: Vec<Process>,
+    /// The processor time of each that was known, just before the last search.
+    times: Option<Vec<(Pid, Option<Duration>)>>,
+}
+
+impl Census {
+    /// Tells whether one has run since the last call. If none has, the task has changed nothing.
+    pub fn renew(&mut self) -> io::Result<bool> {
+        let times = self.all.iter().map(|it| (it.pid, sys::processor_time(it.pid))).collect();
+        let has_run = self.times.replace(times) != self.times;
+        if has_run {
+            self.all = descendants()?;
+        }
+        Ok(has_run)
     }
 }
 

@@ -9,6 +9,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::mem;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -16,22 +17,23 @@ use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, statfs, utimensat};
 use rustix::mount::mount_bind;
 
 use super::folder::{self, blame};
-use super::{Fault, namespaces};
-use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, InputForm};
+use super::{Fault, attributes, namespaces};
+use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, InputForm, MEMORY_INPUT_BYTES};
 
 const FOLDERS: [&str; 2] = [INPUTS, DATA];
-/// Inputs of up to this size in all are kept in memory.
-const SMALL_BYTES: u64 = 16 << 20;
 /// The least that a file takes in memory.
 const PAGE_BYTES: u64 = 4 << 10;
 /// Where inputs are unpacked, before they get their names.
 const SMALL_DRAFT: &str = ".d";
 const LARGE_DRAFT: &str = "../../large";
+const RUNNER_FOLDER: &str = "../../..";
 
 #[derive(Default)]
 pub struct Inputs {
     /// While the folders are in memory: whether they list the newest entry first, as most kernels do.
     newest_first: Option<bool>,
+    /// Each file that has come from the disk or the shelf, and its name.
+    borrowed: Vec<(PathBuf, PathBuf)>,
     has_large: bool,
     bytes_in_memory: u64,
     laid_out: HashMap<PathBuf, Stamp>,
@@ -62,21 +64,41 @@ impl Inputs {
     pub fn lay_out(&mut self, inputs: &[InputFile], bytes: &mut impl Read) -> Result<(), Fault> {
         let is_named = inputs.iter().any(|it| it.path.is_some());
         let folder = Path::new(if is_named { DATA } else { INPUTS });
-        match self.newest_first.filter(|_| !inputs.is_empty()) {
-            None => self.unpack(inputs, bytes, folder)?,
-            Some(newest_first) => {
-                let size: u64 = inputs.iter().map(|input| input.size.max(PAGE_BYTES)).sum();
-                self.has_large = size > SMALL_BYTES;
-                let draft =
-                    if self.has_large { LARGE_DRAFT.into() } else { folder.join(SMALL_DRAFT) };
-                fs::create_dir(&draft)?;
-                self.unpack(inputs, bytes, &draft)?;
-                name_in_order(&draft, folder, newest_first, |from, to| {
-                    if self.has_large { mount_or_copy(from, to) } else { fs::rename(from, to) }
-                })?;
-                if !self.has_large {
-                    fs::remove_dir_all(draft)?;
+        let own = inputs.iter().filter(|it| it.kept.is_none());
+        let own_bytes: u64 = own.map(|it| it.size.max(PAGE_BYTES)).sum();
+        let has_mounts = self.newest_first.is_some();
+        self.has_large = has_mounts && own_bytes > MEMORY_INPUT_BYTES;
+        let draft = match self.has_large {
+            true => LARGE_DRAFT.into(),
+            false if inputs.iter().any(|it| has_mounts || it.kept.is_some()) => {
+                folder.join(SMALL_DRAFT)
+            }
+            false => folder.to_owned(),
+        };
+        if draft != folder {
+            fs::create_dir(&draft)?;
+        }
+        // The node's own disk may be memory too.
+        let (mut is_memory, place) = ([None; 2], [&draft, Path::new(RUNNER_FOLDER)]);
+        self.bytes_in_memory = 0;
+        for input in inputs {
+            let at = usize::from(input.kept.is_some());
+            let ask = || statfs(place[at]).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
+            self.bytes_in_memory += input.size * u64::from(*is_memory[at].get_or_insert_with(ask));
+            unpack(input, bytes, &draft)?;
+        }
+        if draft != folder {
+            name_in_order(&draft, folder, self.newest_first == Some(true), |from, to| {
+                if from.starts_with(folder) {
+                    return fs::rename(from, to);
                 }
+                // It lies where any task can change what new files inherit.
+                attributes::reset(from, 0o644)?;
+                self.borrowed.push((from.to_owned(), to.to_owned()));
+                if has_mounts { mount_or_copy(from, to) } else { fs::rename(from, to) }
+            })?;
+            if !self.has_large {
+                fs::remove_dir_all(draft)?;
             }
         }
         let mut links = Vec::from_iter(inputs.iter().flat_map(|it| it.path.as_ref().zip(Some(it))));
@@ -138,17 +160,17 @@ impl Inputs {
         Ok(FOLDERS.map(Path::new).into_iter().try_for_each(date)?)
     }
 
-    fn unpack(
-        &mut self,
-        inputs: &[InputFile],
-        bytes: &mut impl Read,
-        folder: &Path,
-    ) -> Result<(), Fault> {
-        let size: u64 = inputs.iter().map(|input| input.size).sum();
-        // The node's own disk may be memory too.
-        let is_memory = size > 0 && statfs(folder)?.f_type == libc::TMPFS_MAGIC;
-        self.bytes_in_memory = if is_memory { size } else { 0 };
-        inputs.iter().try_for_each(|input| unpack(input, bytes, folder))
+    /// Leaves on the shelf only the files that the run has not changed, in any way.
+    pub fn give_back(&self) {
+        for (from, to) in &self.borrowed {
+            let now = to.symlink_metadata().ok().map(|it| stamp(&it));
+            // One that is missing only has to be laid out again.
+            _ = match now.is_some() && now.as_ref() == self.laid_out.get(to) {
+                true if self.newest_first.is_some() => continue,
+                true => fs::rename(to, from),
+                false => fs::remove_file(from),
+            };
+        }
     }
 
     pub fn bytes_in_memory(&self) -> u64 {
@@ -156,9 +178,11 @@ impl Inputs {
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.has_large) {
+        if !mem::take(&mut self.borrowed).is_empty() {
             // That ends all of their mounts in one call.
             self.keep_in_memory(false)?;
+        }
+        if mem::take(&mut self.has_large) {
             folder::remove(Path::new(LARGE_DRAFT))?;
         }
         self.laid_out = HashMap::new();
@@ -171,12 +195,13 @@ fn entries() -> impl Iterator<Item = (PathBuf, Stamp)> {
     all.map(|(entry, metadata)| (entry.path(), stamp(&metadata)))
 }
 
-/// Gives each entry of the draft its name in `folder`, so that a listing comes sorted.
+/// Gives each entry of the draft its name in `folder`, so that a listing comes sorted. A link stands for
+/// what its text names from the working folder.
 pub fn name_in_order(
     draft: &Path,
     folder: &Path,
     newest_first: bool,
-    place_file: impl Fn(&Path, &Path) -> io::Result<()>,
+    mut place_file: impl FnMut(&Path, &Path) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut pending = vec![(draft.to_owned(), folder.to_owned())];
     while let Some((draft, folder)) = pending.pop() {
@@ -186,8 +211,9 @@ pub fn name_in_order(
             entries.reverse();
         }
         for entry in entries {
-            let (from, to) = (entry.path(), folder.join(entry.file_name()));
-            if entry.file_type()?.is_dir() {
+            let (kind, to) = (entry.file_type()?, folder.join(entry.file_name()));
+            let from = if kind.is_symlink() { entry.path().read_link()? } else { entry.path() };
+            if kind.is_dir() || kind.is_symlink() && from.is_dir() {
                 fs::create_dir(&to)?;
                 pending.push((from, to));
             } else {
@@ -207,15 +233,18 @@ pub fn lists_newest_first(folder: &Path) -> io::Result<bool> {
 }
 
 fn unpack(input: &InputFile, bytes: &mut impl Read, folder: &Path) -> Result<(), Fault> {
-    let path = folder.join(input.path.as_ref().unwrap_or(&input.name));
-    let mut bytes = bytes.take(input.size);
+    let name = folder.join(input.path.as_ref().unwrap_or(&input.name));
+    let mut bytes = bytes.take(if input.is_sent() { input.size } else { 0 });
     let failure = |error| blame(&format!("input {}", input.name), error);
     if input.path.is_some() {
-        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        fs::create_dir_all(name.parent().unwrap_or(folder))?;
     }
+    let is_given_twice = input.path.is_some() && name.symlink_metadata().is_ok();
+    let kept = input.kept.as_ref().map(|it| Path::new(RUNNER_FOLDER).join(&it.path));
+    kept.iter().filter(|_| !is_given_twice).try_for_each(|it| symlink(it, &name))?;
+    let path = kept.unwrap_or(name);
     match &input.form {
-        // The task has this input twice.
-        _ if input.path.is_some() && path.exists() => {}
+        _ if !input.is_sent() || is_given_twice && input.kept.is_none() => {}
         InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
         InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
         InputForm::FileOf { dataset, path: inner } => {

@@ -37,14 +37,15 @@ mod stdout;
 mod sys;
 mod watch;
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use corvid_kinds::synthetic;
+use serde::de::DeserializeOwned;
 
 use self::bundles::Bundles;
 use self::folder::Folder;
@@ -62,7 +63,7 @@ pub use self::program::find as find_program;
 use self::progress::Progress;
 use self::read_only::ReadOnly;
 use self::room::Counter;
-use self::sandbox::Sandbox;
+use self::sandbox::{Granted, Sandbox};
 pub use self::sandbox::{available as landlock_available, installed_files};
 use self::sentry::Sentry;
 use self::shared::SharedFolders;
@@ -72,7 +73,7 @@ use self::sys::Launch;
 pub use self::sys::urgent_events;
 use self::watch::Watch;
 use crate::machine::{self, Kills, RefusedForks};
-use crate::protocol::{self, GO, ORDER, Order, OutputForm, Program, Verdict};
+use crate::protocol::{self, GO, ORDER, Order, OutputForm, Program, SET_UP, Verdict};
 use crate::{Doubt, checkpoints};
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
@@ -84,6 +85,7 @@ const REOPENED_LATE: &str = "the program opens its standard output again, as by 
 const UNWATCHED: &str = "this user has no inotify instance or watch left";
 /// Programs read their settings as they start.
 const INQUIRY_TIME: Duration = Duration::from_secs(5);
+const INPUT_BUFFER_BYTES: usize = 64 << 10;
 /// After so many tries in a row, another node may fare better.
 const MOST_DISTURBED: u32 = 5;
 
@@ -133,7 +135,7 @@ struct Lessons {
 }
 
 struct Warden {
-    node: BufReader<File>,
+    node: File,
     folder: Folder,
     inputs: Inputs,
     bundles: Bundles,
@@ -144,7 +146,6 @@ struct Warden {
     counts: Option<File>,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
-    own_filter: LazyCell<Option<seccompiler::BpfProgram>>,
     counter: Option<Counter>,
     kills: Kills,
     forks: Option<RefusedForks>,
@@ -152,37 +153,19 @@ struct Warden {
     keeper: Option<Keeper>,
     /// Or why there is none.
     sentry: Result<Sentry, Doubt>,
+    /// What the machine's threads must stay under, as [`machine::most_threads`] gives it.
     most_threads: u64,
-    /// Of the last run, as [`Watch`] tells it.
-    may_be_shut_down: bool,
+    /// Whether the last try ended by a signal that a machine sends to every process as it shuts down.
+    may_be_shut_down: Cell<bool>,
     /// Why a write of any run here can fail.
     doubt: Option<Doubt>,
-}
-
-/// Why any run could be disturbed unseen, under the sandbox. Call it in a process of its own.
-pub fn probe(folder: &Path, machine: &Path) -> io::Result<Option<Doubt>> {
-    sys::become_warden()?;
-    let of_sentry = Sentry::post().err();
-    let is_crowded = machine::is_near(machine::most_threads(machine), machine);
-    let of_writes = find_doubt(namespaces::enter_for_mounts(folder), machine);
-    Ok(of_writes.or(of_sentry).or(is_crowded.then_some(Doubt::FewProcesses)))
-}
-
-fn find_doubt(has_mounts: bool, machine: &Path) -> Option<Doubt> {
-    let mut kills = Kills::default();
-    kills.note(machine);
-    Doubt::first_of([
-        (!has_mounts, Doubt::NoNamespace),
-        (machine::refuses_memory(machine), Doubt::StrictMemory),
-        (!kills.are_counted(), Doubt::UncountedKills),
-    ])
 }
 
 /// Takes orders on standard input until the node closes it.
 pub fn serve(folder: PathBuf) -> io::Result<()> {
     sys::become_warden()?;
     let mut warden = Warden {
-        node: BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
+        node: io::stdin().as_fd().try_clone_to_owned()?.into(),
         folder: Folder::enter(folder)?,
         inputs: Inputs::default(),
         bundles: Bundles::default(),
@@ -192,7 +175,6 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         counts: None,
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
-        own_filter: LazyCell::new(anchor::filter),
         counter: None,
         kills: Kills::default(),
         forks: None,
@@ -200,7 +182,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         keeper: None,
         sentry: Err(Doubt::Signals),
         most_threads: u64::MAX,
-        may_be_shut_down: false,
+        may_be_shut_down: Cell::new(false),
         doubt: None,
     };
     loop {
@@ -220,18 +202,26 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
 
 impl Warden {
     fn take_order(&mut self) -> io::Result<()> {
-        // The node may have suspended or resumed the last task just as that ended.
-        while self.receive()? != [ORDER] {}
-        let mut body = vec![0; u32::from_le_bytes(self.receive()?) as usize];
-        self.node.read_exact(&mut body)?;
-        let mut order: Order = protocol::decode(&body)?;
+        match self.receive()? {
+            [ORDER] => {}
+            [SET_UP] => {
+                let (is_sandboxed, machine): (bool, PathBuf) = self.receive_frame()?;
+                self.set_up(is_sandboxed, &machine)?;
+                let is_crowded = machine::is_near(self.most_threads, &machine);
+                let doubt = self.doubt.or(self.sentry.as_ref().err().copied());
+                let doubt = doubt.or(is_crowded.then_some(Doubt::FewProcesses));
+                return self.node.write_all(&protocol::encode(&doubt)?);
+            }
+            // The node has suspended or resumed the last task just as that ended.
+            _ => return Ok(()),
+        }
+        let mut order: Order = self.receive_frame()?;
 
         // After a failure the mounts are in no known state, so this warden must end.
-        self.prepare(&order).map_err(|fault| match fault {
-            Fault::Host(error) => error,
-            _ => ErrorKind::UnexpectedEof.into(),
-        })?;
-        let mut bytes = (&mut self.node).take(order.inputs.iter().map(|input| input.size).sum());
+        self.prepare(&order)?;
+        let sent_bytes = order.inputs.iter().filter(|it| it.is_sent()).map(|it| it.size).sum();
+        let mut bytes =
+            io::BufReader::with_capacity(INPUT_BUFFER_BYTES, (&self.node).take(sent_bytes));
         let laid_out = self.inputs.lay_out(&order.inputs, &mut bytes);
         io::copy(&mut bytes, &mut io::sink())?;
         if self.receive()? != [GO] {
@@ -242,7 +232,7 @@ impl Warden {
             locker.note_readable_files();
         }
         let mut log = Log::new(order.limits.log_bytes);
-        self.may_be_shut_down = false;
+        self.may_be_shut_down.set(false);
         let ended = laid_out.and_then(|()| self.run(&mut order, &mut log));
         let ended = self.discard_checkpoint_if_failed(&order, ended);
         let verdict = match ended {
@@ -255,8 +245,9 @@ impl Warden {
             Err(Fault::Outgrown) => unreachable!("another try follows"),
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
         };
+        self.inputs.give_back();
         // Answering first lets the node store this output while the folder is cleared.
-        self.node.get_mut().write_all(&protocol::encode(&verdict)?)?;
+        self.node.write_all(&protocol::encode(&verdict)?)?;
         self.shared.clear()?;
         self.folder.clear()?;
         self.inputs.clear()
@@ -268,24 +259,45 @@ impl Warden {
         Ok(bytes)
     }
 
+    fn receive_frame<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut body = vec![0; u32::from_le_bytes(self.receive()?) as usize];
+        self.node.read_exact(&mut body)?;
+        protocol::decode(&body)
+    }
+
+    /// What any real program needs, once.
+    fn set_up(&mut self, is_sandboxed: bool, machine: &Path) -> io::Result<()> {
+        if self.keeper.is_some() {
+            return Ok(());
+        }
+        (self.sentry, self.most_threads) = (Sentry::post(), machine::most_threads(machine));
+        if is_sandboxed && namespaces::enter_for_mounts(self.folder.root()) {
+            self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
+        }
+        let (keeper, has_network) = keeper::stand_by(self.folder.has_mounts())?;
+        self.keeper = Some(keeper);
+        _ = anchor::guard();
+        if is_sandboxed {
+            let has_loopback = has_network && namespaces::raise_loopback();
+            self.sandbox.confine(has_loopback, || *self.can_hold_calls)?;
+        }
+        self.counts = File::open(machine.join("proc/stat")).ok();
+        self.kills.note(machine);
+        self.doubt = Doubt::first_of([
+            (!is_sandboxed, Doubt::NoSandbox),
+            (!self.folder.has_mounts(), Doubt::NoNamespace),
+            (machine::refuses_memory(machine), Doubt::StrictMemory),
+            (!self.kills.are_counted(), Doubt::UncountedKills),
+        ]);
+        Ok(())
+    }
+
     /// Arranges the processes and mounts that the order needs.
-    fn prepare(&mut self, order: &Order) -> Result<(), Fault> {
+    fn prepare(&mut self, order: &Order) -> io::Result<()> {
         // The synthetic program is one process, which dies with its parent and checks its writes.
         let is_command = matches!(order.program, Program::Command { .. });
-        if is_command && self.keeper.is_none() {
-            (self.sentry, self.most_threads) =
-                (Sentry::post(), machine::most_threads(&order.machine));
-            if order.access.is_some() && namespaces::enter_for_mounts(self.folder.root()) {
-                self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
-            }
-            let (keeper, has_network) = keeper::stand_by(self.folder.has_mounts())?;
-            self.keeper = Some(keeper);
-            if order.access.is_some() {
-                let has_loopback = has_network && namespaces::raise_loopback();
-                self.sandbox.confine(has_loopback, || *self.can_hold_calls)?;
-            }
-            self.counts = File::open(order.machine.join("proc/stat")).ok();
-            self.doubt = find_doubt(self.folder.has_mounts(), &order.machine);
+        if is_command {
+            self.set_up(order.access.is_some(), &order.machine)?;
         }
         let Some(access) = order.access.as_ref().filter(|_| self.folder.has_mounts()) else {
             return Ok(());
@@ -303,7 +315,7 @@ impl Warden {
             self.shared.provide(shared::needed_by(order))?;
             self.size.show(&order.limits, self.folder.root())?;
         }
-        Ok(order.bundle.iter().try_for_each(|it| self.bundles.show(it, self.folder.root()))?)
+        order.bundle.iter().try_for_each(|it| self.bundles.show(it, self.folder.root()))
     }
 
     fn run(&mut self, order: &mut Order, log: &mut Log) -> Result<Verdict, Fault> {
@@ -352,7 +364,7 @@ impl Warden {
         let is_idle = order.inquires || order.access.is_none() || !order.limits.patrol;
         // It would keep checkpoints.
         if is_idle
-            || self.may_be_shut_down
+            || self.may_be_shut_down.get()
             || order.checkpoint.is_some()
             || !self.inputs.restore()?
         {
@@ -372,13 +384,7 @@ impl Warden {
         if order.checks_writes {
             return of_try;
         }
-        let doubts = [
-            order.access.is_none().then_some(Doubt::NoSandbox),
-            self.doubt,
-            (!self.folder.is_in_memory()).then_some(Doubt::OnDisk),
-            of_try,
-        ];
-        doubts.into_iter().flatten().next()
+        self.doubt.or((!self.folder.is_in_memory()).then_some(Doubt::OnDisk)).or(of_try)
     }
 
     /// It would let the next try or run begin past the cause of the failure.
@@ -389,7 +395,7 @@ impl Warden {
     ) -> Result<T, Fault> {
         if let Some(locker) = &order.checkpoint
             && matches!(ended, Err(Fault::Task(_)))
-            && !self.may_be_shut_down
+            && !self.may_be_shut_down.get()
         {
             locker
                 .file(&self.folder.beside(checkpoints::FOLDER))
@@ -418,7 +424,8 @@ impl Warden {
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             let mut tried = self.supervise(order, program, next, log);
-            let has_ended = matches!(tried, Ok(_) | Err(Fault::Task(_))) && !self.may_be_shut_down;
+            let has_ended =
+                matches!(tried, Ok(_) | Err(Fault::Task(_))) && !self.may_be_shut_down.get();
             let joins = has_ended.then(|| next.joins.after(&order.program, log)).flatten();
             if let Some(joins) = joins {
                 (next.joins, tried) = (joins, Err(Fault::Task(joins::SPOILT.into())));
@@ -428,7 +435,7 @@ impl Warden {
             match tried {
                 Err(Fault::Task(_)) if joins.is_some() && self.inputs.restore()? => {}
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
-                    if !self.may_be_shut_down
+                    if !self.may_be_shut_down.get()
                         && next.survey.end_if_intrusive()
                         && self.inputs.restore()? => {}
                 Ok(Try::Last(doubt)) => return Ok(doubt),
@@ -470,9 +477,10 @@ impl Warden {
             )
         };
         let mut progress = order.checkpoint.as_ref().map(resume).transpose()?;
-        let confined =
-            order.access.as_ref().map(|it| self.sandbox.ruleset(program, it, &self.shared));
-        let (ruleset, granted) = confined.transpose()?.unzip();
+        if let Some(access) = &order.access {
+            self.sandbox.prepare(program, access, &self.shared)?;
+        }
+        let granted = self.sandbox.granted();
         let (printed, printer) = io::pipe()?;
         if order.output == OutputForm::Folder {
             fs::create_dir(output::path(order))?;
@@ -482,7 +490,7 @@ impl Warden {
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
-        let _anchor = is_command.then(|| anchor::open(order)).transpose()?;
+        is_command.then(|| anchor::open(order)).transpose()?;
         if let Program::Command { words, .. } = &order.program {
             lessons.joins.prepare(program, words)?;
         }
@@ -498,13 +506,8 @@ impl Warden {
             stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
-            ruleset,
-            processors: processors.as_ref().map(Processors::set),
+            ruleset: granted.and_then(Granted::ruleset),
             memory_bytes: order.limits.memory_bytes,
-            own_filter: match order.program {
-                Program::Command { .. } => self.own_filter.as_deref(),
-                Program::Synthetic(_) => None,
-            },
             tripwire: None,
         };
         let (root, mut counter) = (self.folder.root(), None);
@@ -527,15 +530,13 @@ impl Warden {
             tripwire = openings::tripwire(places.held()).map_err(io::Error::other)?;
             launch.tripwire = Some(&tripwire);
         }
-        let forks = (!order.checks_writes).then(|| {
-            let forks = &*self.forks.get_or_insert_with(|| RefusedForks::find(&order.machine));
-            (forks, forks.count())
-        });
-        // An earlier pause does this run no harm.
-        self.keeper.as_ref().map(Keeper::has_told_of_pause);
+        let forks = (!order.checks_writes)
+            .then(|| self.forks.get_or_insert_with(|| RefusedForks::find(&order.machine)).count());
+        let keeper = self.keeper.as_ref().filter(|_| !order.suspendable);
+        keeper.map(Keeper::forget_pauses);
         let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);
         let outsiders = matches!(order.program, Program::Command { .. }).then(begin).transpose()?;
-        let started = match &order.program {
+        let start = || match &order.program {
             Program::Command { words, .. } => {
                 let words = lessons.joins.words(words);
                 sys::spawn(&launch, &anchor::path_of(program, order), &words, filter.as_deref())
@@ -545,34 +546,26 @@ impl Warden {
                     .map(|pid| (pid, None))
             }
         };
+        let started = processors.as_ref().map_or_else(start, |it| it.lend(start));
         let (leader, listener) = started.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
         drop(redirected);
         let watch = Watch {
+            warden: self,
+            order,
             leader,
             printed,
             stdout,
             listener,
             places,
             processors,
-            folder: &self.folder,
-            inputs: &self.inputs,
-            kills: &self.kills,
             forks,
-            machine: &order.machine,
-            node: &mut self.node,
-            limits: &order.limits,
-            shared: &self.shared,
-            read_only: &self.read_only,
-            granted: granted.filter(|_| order.limits.patrol),
             log,
             outsiders,
-            most_threads: self.most_threads,
             doubt: None,
-            may_be_shut_down: &mut self.may_be_shut_down,
-            keeper: self.keeper.as_ref().filter(|_| !order.suspendable),
+            keeper,
             progress: progress.as_mut(),
         };
         watch.until_over()

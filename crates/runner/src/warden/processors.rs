@@ -30,6 +30,7 @@ pub struct Processors<'a> {
     seats: PathBuf,
     /// Holds the locks.
     seated: Option<File>,
+    allowed: CpuSet,
     own: Vec<usize>,
     /// The rest of the node's.
     others: Vec<usize>,
@@ -46,10 +47,20 @@ impl<'a> Processors<'a> {
         let (count, seats) = (own.len().min(count as usize), machine.join(SEATS));
         let seated = take_seats(&seats, &mut own, count);
         let others = own.split_off(count);
-        Ok(Self { counts, seats, seated, own, others, looked: (Instant::now(), BTreeMap::new()) })
+        let looked = (Instant::now(), BTreeMap::new());
+        Ok(Self { counts, seats, seated, allowed, own, others, looked })
     }
 
-    pub fn set(&self) -> CpuSet {
+    /// A child that this process starts meanwhile is born on them, which spares it a move.
+    pub fn lend<T>(&self, start: impl FnOnce() -> T) -> T {
+        // A container may not allow it.
+        _ = sched_setaffinity(None, &self.set());
+        let started = start();
+        _ = sched_setaffinity(None, &self.allowed);
+        started
+    }
+
+    fn set(&self) -> CpuSet {
         let mut set = CpuSet::new();
         self.own.iter().for_each(|&it| set.set(it));
         set

@@ -3,6 +3,7 @@
 //! A Landlock rule binds to an inode, and any file can be replaced, as `ldconfig` does its cache. So
 //! a ruleset is used again only while all its paths lead where they did.
 
+use std::cell::RefCell;
 use std::error::Error;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -70,22 +71,18 @@ pub fn available() -> bool {
 pub struct Sandbox {
     sockets: Sockets,
     /// The one that was used last comes first.
-    kept: Vec<Kept>,
-}
-
-struct Kept {
-    grants: Grants,
-    lookups: Lookups,
-    /// A new secret, or a change of mode, shows in no lookup.
-    expires: Option<Instant>,
-    ruleset: OwnedFd,
-    granted: Granted,
+    kept: Vec<(Grants, Granted)>,
+    /// With when they expire, since a new secret or a change of mode shows in no lookup.
+    settings: Option<(Settings, Instant)>,
 }
 
 /// What a ruleset opens to a task.
 #[derive(Default)]
 pub struct Granted {
     pub sockets: Sockets,
+    ruleset: Option<OwnedFd>,
+    /// Those that led to it, for as long as they all hold.
+    lookups: RefCell<Option<Lookups>>,
     /// The paths whose replacement must be noticed, and the file to which each led.
     watched: Vec<(PathBuf, Option<(u64, u64)>)>,
     /// These three have no links in them.
@@ -95,6 +92,16 @@ pub struct Granted {
 }
 
 impl Granted {
+    pub fn ruleset(&self) -> Option<BorrowedFd<'_>> {
+        self.ruleset.as_ref().map(AsFd::as_fd)
+    }
+
+    fn is_current(&self) -> bool {
+        let mut lookups = self.lookups.borrow_mut();
+        lookups.take_if(|it| !it.still_hold());
+        lookups.is_some()
+    }
+
     pub fn may_write(&self, path: &Path) -> bool {
         self.writable.iter().any(|it| path.starts_with(it))
     }
@@ -114,6 +121,9 @@ impl Granted {
 
     /// Fails if one leads to another file now. That is closed to the task, which may take it for missing.
     pub fn check(&self) -> io::Result<()> {
+        if self.is_current() {
+            return Ok(());
+        }
         for (path, then) in &self.watched {
             if Self::file_at(path).is_some_and(|now| Some(now) != *then) {
                 let cause =
@@ -145,41 +155,43 @@ impl Sandbox {
         calls::install_filter(self.sockets).map_err(io::Error::other)
     }
 
-    /// The ruleset that a task must put itself under before it runs `program`.
-    pub fn ruleset(
+    /// Makes [`Self::granted`] that of a task which runs `program`.
+    pub fn prepare(
         &mut self,
         program: &Path,
         access: &Access,
         shared: &SharedFolders,
-    ) -> io::Result<(BorrowedFd<'_>, &Granted)> {
+    ) -> io::Result<()> {
         let shared = shared.folders().collect();
         let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
-        let known = self.kept.iter().position(|it| it.grants == grants);
-        let mut known = known.map(|at| self.kept.remove(at));
-        let began = Instant::now();
-        let is_fresh =
-            |it: &mut Kept| it.expires.is_none_or(|at| began < at) && it.lookups.still_hold();
-        let current = match known.take_if(is_fresh) {
+        // The built-in programs have none.
+        let (has_settings, began) = (program != Path::new(OWN_EXECUTABLE), Instant::now());
+        if has_settings && self.settings.as_ref().is_none_or(|it| it.1 <= began) {
+            let found = Settings::find();
+            if self.settings.as_ref().is_none_or(|it| it.0 != found) {
+                self.kept.clear();
+            }
+            self.settings = Some((found, began + began.elapsed() * SEARCH_SHARE));
+        }
+        let known = self.kept.iter().position(|it| it.0 == grants).map(|at| self.kept.remove(at).1);
+        let granted = match known.filter(Granted::is_current) {
             Some(known) => known,
             None => {
+                let settings = self.settings.as_ref().filter(|_| has_settings);
+                let settings = settings.map(|it| it.0.clone()).unwrap_or_default();
                 let (mut lookups, mut granted) = (Lookups::begin(), Granted::default());
-                granted.sockets = self.sockets;
-                // The built-in programs have none.
-                let settings = (program != Path::new(OWN_EXECUTABLE)).then(Settings::find);
-                let expires = settings.as_ref().map(|_| began + began.elapsed() * SEARCH_SHARE);
-                let ruleset = build_ruleset(
-                    &grants,
-                    settings.unwrap_or_default(),
-                    &mut lookups,
-                    &mut granted,
-                )
-                .map_err(io::Error::other)?;
-                Kept { grants, lookups, expires, ruleset, granted }
+                let ruleset = build_ruleset(&grants, settings, &mut lookups, &mut granted);
+                let (ruleset, lookups) = (Some(ruleset.map_err(io::Error::other)?), Some(lookups));
+                Granted { sockets: self.sockets, ruleset, lookups: lookups.into(), ..granted }
             }
         };
-        self.kept.insert(0, current);
+        self.kept.insert(0, (grants, granted));
         self.kept.truncate(MOST_KEPT);
-        Ok((self.kept[0].ruleset.as_fd(), &self.kept[0].granted))
+        Ok(())
+    }
+
+    pub fn granted(&self) -> Option<&Granted> {
+        self.kept.first().map(|it| &it.1)
     }
 }
 

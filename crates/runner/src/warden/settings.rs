@@ -16,7 +16,7 @@ const PROGRAM_DATA: &str = "/usr/share";
 /// No task has a use for it, and each new lease may replace it, which would cost the runs under way.
 const NAME_SERVERS: &str = "/etc/resolv.conf";
 
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Settings {
     pub folders: Vec<PathBuf>,
     /// Inside those.

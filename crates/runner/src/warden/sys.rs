@@ -12,6 +12,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 use std::{env, fs, io, panic, ptr};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -24,10 +25,11 @@ use tokio::io::unix::AsyncFd;
 
 use super::keeper::STANDSTILL;
 use super::listener::Listener;
+use crate::names::DESCRIPTOR;
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
-/// As a sixth argument, it marks the calls that are made before the warden can answer any.
+/// As a sixth argument, it marks the warden's own calls, which its filters let pass.
 pub const UNHELD: u64 = 0x636f_7276;
 
 pub struct Launch<'a> {
@@ -36,11 +38,8 @@ pub struct Launch<'a> {
     pub stdout: BorrowedFd<'a>,
     pub stderr: BorrowedFd<'a>,
     pub ruleset: Option<BorrowedFd<'a>>,
-    pub processors: Option<thread::CpuSet>,
     pub memory_bytes: u64,
-    /// A filter that the warden itself cannot be under.
-    pub own_filter: Option<BpfProgramRef<'a>>,
-    /// One that ends the task at a call which would have been held up.
+    /// A filter that ends the task at a call which would have been held up.
     pub tripwire: Option<BpfProgramRef<'a>>,
 }
 
@@ -118,7 +117,7 @@ pub fn fork(launch: &Launch, main: impl FnOnce() -> u8 + panic::UnwindSafe) -> i
     let code = match launch.confine() {
         Ok(()) => {
             // SAFETY: the owners of these descriptors are never used or dropped in this process.
-            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0, 0, 0, UNHELD) };
             for (key, value) in launch.environment.iter().filter_map(|pair| pair.split_once('=')) {
                 // SAFETY: there is no other thread to read the environment.
                 unsafe { env::set_var(key, value) };
@@ -173,7 +172,7 @@ fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
         }
         libc::syscall(libc::SYS_chdir, c"/".as_ptr(), 0, 0, 0, 0, UNHELD);
         let _ = rustix::stdio::dup2_stdin(rung);
-        libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
+        libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0, 0, 0, UNHELD);
         while libc::fallocate(-1, 0, 0, 0) == 0 && libc::read(0, [0u8].as_mut_ptr().cast(), 1) == 1
         {
         }
@@ -288,7 +287,7 @@ pub fn assist(
         rustix::stdio::dup2_stdin(&socket)?;
         // SAFETY: the owners of these descriptors are never used or dropped in this process.
         serve(unsafe {
-            check(libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) as c_int)?;
+            check(libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0, 0, 0, UNHELD) as c_int)?;
             UnixStream::from_raw_fd(libc::STDIN_FILENO)
         })
     });
@@ -306,6 +305,25 @@ pub fn take_stopped_child() -> Option<Pid> {
         check(libc::sigtimedwait(&raw const set, &raw mut info, &raw const at_once)).ok()?;
         let is_pause = [libc::CLD_STOPPED, libc::CLD_CONTINUED].contains(&info.si_code);
         is_pause.then(|| Pid::from_raw(info.si_pid())).flatten()
+    }
+}
+
+/// Makes [`DESCRIPTOR`] a copy of this one, for tasks to inherit.
+pub fn set_anchor(folder: BorrowedFd) -> io::Result<()> {
+    // SAFETY: the warden has far fewer descriptors, so none of its owners has that number.
+    let copy =
+        unsafe { libc::syscall(libc::SYS_dup3, folder.as_raw_fd(), DESCRIPTOR, 0, 0, 0, UNHELD) };
+    check(copy as c_int).map(drop)
+}
+
+/// That of all its threads. `None` if it has gone.
+pub fn processor_time(process: Pid) -> Option<Duration> {
+    // SAFETY: both hold only numbers, and each call fills a value of that type.
+    unsafe {
+        let (mut clock, mut time) = mem::zeroed();
+        (libc::clock_getcpuclockid(process.as_raw_pid(), &raw mut clock) == 0
+            && libc::clock_gettime(clock, &raw mut time) == 0)
+            .then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
     }
 }
 
@@ -399,8 +417,6 @@ impl Launch<'_> {
         rustix::stdio::dup2_stdin(self.stdin)?;
         rustix::stdio::dup2_stdout(self.stdout)?;
         rustix::stdio::dup2_stderr(self.stderr)?;
-        // A container may not allow it.
-        let _ = self.processors.map(|it| thread::sched_setaffinity(None, &it));
         // Linux does not enforce this limit, but `sort` and others size their buffers by it.
         let hint = Some(self.memory_bytes);
         let _ = process::setrlimit(Resource::Rss, Rlimit { current: hint, maximum: hint });
@@ -408,7 +424,7 @@ impl Launch<'_> {
         let none = CapabilitySet::empty();
         let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
         thread::set_capabilities(None, sets)?;
-        for filter in self.own_filter.into_iter().chain(self.tripwire) {
+        if let Some(filter) = self.tripwire {
             seccompiler::apply_filter(filter).map_err(|_| io::Error::last_os_error())?;
         }
         if let Some(ruleset) = self.ruleset {

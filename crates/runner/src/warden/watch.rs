@@ -1,10 +1,8 @@
 //! Holds a running task to its limits, and suspends it when the node says so.
 
-use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, PipeReader, Read, Write};
+use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 use std::{mem, slice};
@@ -14,8 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
-use super::folder::Folder;
-use super::inputs::Inputs;
+use super::family::{Census, Process};
 use super::keeper::{Keeper, STANDSTILL};
 use super::listener::Listener;
 use super::log::Log;
@@ -23,14 +20,12 @@ use super::outsiders::{Outsiders, PAUSED};
 use super::places::Places;
 use super::processors::Processors;
 use super::progress::Progress;
-use super::read_only::ReadOnly;
 use super::sandbox::Granted;
-use super::shared::SharedFolders;
 use super::stdout::Stdout;
-use super::{Fault, Try, family, folder, memory, open, openings};
+use super::{Fault, Try, Warden, family, folder, memory, open, openings};
 use crate::Doubt;
-use crate::machine::{self, Kills, RefusedForks};
-use crate::protocol::{Limits, PROGRESSED, RESUME, SUSPEND};
+use crate::machine;
+use crate::protocol::{Order, PROGRESSED, RESUME, SUSPEND};
 
 /// How the reason begins if a program has chosen to fail.
 pub const EXITED: &str = "ended with exit status";
@@ -58,7 +53,9 @@ const LEFT_A_WRITER: &str = ": the program ended, but left a process that may st
 const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
     process that the program left may still write its output";
 
-pub struct Watch<'a, 'o> {
+pub(super) struct Watch<'a, 'o> {
+    pub warden: &'a Warden,
+    pub order: &'a Order,
     pub leader: Pid,
     pub printed: PipeReader,
     pub stdout: Option<Stdout<'a>>,
@@ -67,28 +64,13 @@ pub struct Watch<'a, 'o> {
     pub places: Places<'a>,
     /// `None` for the synthetic program.
     pub processors: Option<Processors<'a>>,
-    pub folder: &'a Folder,
-    pub inputs: &'a Inputs,
-    pub kills: &'a Kills,
-    /// With their count at the start. `None` if the program would notice one itself.
-    pub forks: Option<(&'a RefusedForks, u64)>,
-    /// The folder that holds `proc` and `sys`.
-    pub machine: &'a Path,
-    pub node: &'a mut BufReader<File>,
-    pub limits: &'a Limits,
-    pub shared: &'a SharedFolders,
-    pub read_only: &'a ReadOnly,
-    /// `None` if the sandbox is off, or the task is not patrolled.
-    pub granted: Option<&'a Granted>,
+    /// The count of refused ones at the start. `None` if the program would notice one itself.
+    pub forks: Option<u64>,
     pub log: &'a mut Log,
     /// `None` for the synthetic program.
     pub outsiders: Option<Outsiders<'a>>,
-    /// What the machine's threads must stay under, as [`machine::most_threads`] gives it.
-    pub most_threads: u64,
     /// What the checks have found that only a program which checks its writes would notice.
     pub doubt: Option<Doubt>,
-    /// Set if the task ended by a signal that a machine sends to every process as it shuts down.
-    pub may_be_shut_down: &'a mut bool,
     /// `None` if the task bears a pause.
     pub keeper: Option<&'a Keeper>,
     pub progress: Option<&'a mut Progress<'o>>,
@@ -122,13 +104,13 @@ impl Watch<'_, '_> {
         // A lone process that ended well was not killed, which spares the costly count of kills.
         let is_whole =
             || !self.places.has_disk() && status.success() && family::was_alone(self.leader);
-        if self.limits.patrol && !is_whole() {
+        if self.order.limits.patrol && !is_whole() {
             self.check_machine(&[])?;
         }
         // A shell passes the signal on in its exit status.
         let ended_by =
             |signal| status.signal() == Some(signal) || status.code() == Some(128 + signal);
-        *self.may_be_shut_down = [SIGTERM, SIGHUP, SIGKILL].into_iter().any(ended_by);
+        self.warden.may_be_shut_down.set([SIGTERM, SIGHUP, SIGKILL].into_iter().any(ended_by));
         let cause = if ended_by(SIGSYS) { FOREIGN } else { "" };
         refuse_if(!status.success(), || format!("ended with {status}{cause}"))?;
         let another = self.stdout.as_mut().map_or(Ok(None), Stdout::finish)?;
@@ -145,22 +127,26 @@ impl Watch<'_, '_> {
     fn watch(&mut self) -> Result<(), Fault> {
         ioctl_fionbio(&self.printed, true)?;
         let exit = pidfd_open(self.leader, PidfdFlags::empty())?;
-        let (limits, mut started) = (self.limits, Instant::now());
+        let (limits, mut started) = (&self.order.limits, Instant::now());
         let ran_before = self.progress.as_ref().map_or(Duration::ZERO, |it| it.ran_before);
         let time_left = limits.time.saturating_sub(ran_before);
-        let first = |gap| if limits.patrol { gap } else { Duration::MAX };
-        let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0, 0)));
-        let (mut has_ended, mut leftovers_at, mut machine_at) = (false, Duration::MAX, folder_at);
-        let mut checkpoint_at = if self.progress.is_some() { PATROL_GAP } else { Duration::MAX };
+        let (mut has_ended, mut leftovers_at) = (false, Duration::MAX);
+        let (mut census, mut patrols) = (Census::default(), Vec::new());
+        if limits.patrol {
+            patrols.extend([
+                Patrol::new(Check::Machine, PATROL_GAP),
+                Patrol::new(Check::Memory, self.memory_gap(0, 0)),
+                Patrol::new(Check::Folder, PATROL_GAP),
+            ]);
+        }
+        patrols.extend(self.progress.as_ref().map(|_| Patrol::new(Check::Checkpoint, PATROL_GAP)));
         let mut woken = (Instant::now(), processor_time());
         loop {
-            let told = !self.node.buffer().is_empty();
-            let due = time_left.min(folder_at).min(machine_at).min(memory_at).min(leftovers_at);
-            let next = if told { Duration::ZERO } else { due.min(checkpoint_at) };
-            let rest = next.saturating_sub(started.elapsed());
+            let patrol_at = patrols.iter().map(|it| it.at).min().unwrap_or(Duration::MAX);
+            let rest = time_left.min(patrol_at).min(leftovers_at).saturating_sub(started.elapsed());
             let timeout = Timespec::try_from(rest).ok();
             let sources = [
-                Some(self.node.get_ref().as_fd()),
+                Some(self.warden.node.as_fd()),
                 (!has_ended).then(|| exit.as_fd()),
                 Some(self.printed.as_fd()),
                 self.stdout.as_ref().and_then(Stdout::events),
@@ -170,7 +156,10 @@ impl Watch<'_, '_> {
             let mut events: Vec<_> =
                 sources.iter().flatten().map(|it| PollFd::new(it, PollFlags::IN)).collect();
             events.extend(
-                self.read_only.changes().map(|it| PollFd::from_borrowed_fd(it, PollFlags::PRI)),
+                self.warden
+                    .read_only
+                    .changes()
+                    .map(|it| PollFd::from_borrowed_fd(it, PollFlags::PRI)),
             );
             match poll(&mut events, timeout.as_ref()) {
                 Ok(_) | Err(Errno::INTR) => {}
@@ -185,7 +174,7 @@ impl Watch<'_, '_> {
             let [spoke, exited, has_printed, has_events, has_copied] =
                 others.map(|it| !it.is_empty());
             if ready.any(|it| !it.is_empty()) {
-                self.read_only.renew()?;
+                self.warden.read_only.renew()?;
             }
             self.give_up_if_paused(stood > STANDSTILL)?;
             if stood > STANDSTILL {
@@ -234,7 +223,7 @@ impl Watch<'_, '_> {
             if has_copied {
                 self.end_copy()?;
             }
-            if told || spoke {
+            if spoke {
                 let suspended = self.obey(now)?;
                 (started, woken.0) = (started + suspended, woken.0 + suspended);
             }
@@ -247,25 +236,62 @@ impl Watch<'_, '_> {
                 let cause = if has_ended { LEFT_A_WRITER } else { "" };
                 format!("exceeded the time limit of {:?}{cause}", limits.time)
             })?;
-            when_due(started, &mut folder_at, || {
-                self.check_folder(&family::descendants()?).map(|()| PATROL_GAP)
-            })?;
-            // A walk of many files or pages is spaced out, and this must not be.
-            when_due(started, &mut machine_at, || {
-                let family = family::descendants()?;
-                self.check_outsiders(&family)?;
-                self.processors.iter_mut().for_each(|it| it.spread(&family));
-                self.give_up_if_paused(self.keeper.is_some_and(Keeper::has_told_of_pause))?;
-                self.check_machine(&family).map(|()| PATROL_GAP)
-            })?;
-            when_due(started, &mut memory_at, || self.check_processes())?;
-            when_due(started, &mut checkpoint_at, || {
-                if self.progress.as_ref().is_some_and(|it| it.is_rested()) {
-                    self.begin_copy(now)?;
-                }
-                Ok(PATROL_GAP)
-            })?;
+            if now >= patrol_at {
+                self.patrol(&mut patrols, &mut census, now)?;
+            }
         }
+    }
+
+    /// Makes the checks that are due, but for those that would find what they did the last time.
+    fn patrol(
+        &mut self,
+        all: &mut [Patrol],
+        census: &mut Census,
+        now: Duration,
+    ) -> Result<(), Fault> {
+        let began = processor_time();
+        let (has_run, search) = (census.renew()?, processor_time() - began);
+        for Patrol { check, at, gap, is_owed } in all {
+            // Others change the disk, and a checkpoint may wait for its turn.
+            *is_owed |= has_run
+                || *check == Check::Checkpoint
+                || *check == Check::Machine && self.places.has_disk();
+            if now < *at {
+                continue;
+            }
+            if mem::take(is_owed) {
+                // On a busy machine a check can wait long for a core, which is no reason to skip the next.
+                let began = processor_time() - search;
+                let wanted = self.check(*check, &census.all, now)?;
+                *gap = wanted.max((processor_time() - began) * PATROL_SHARE);
+            }
+            *at = now + *gap;
+        }
+        Ok(())
+    }
+
+    /// Returns how soon to check again.
+    fn check(
+        &mut self,
+        check: Check,
+        family: &[Process],
+        now: Duration,
+    ) -> Result<Duration, Fault> {
+        match check {
+            Check::Machine => {
+                self.check_outsiders(family)?;
+                self.processors.iter_mut().for_each(|it| it.spread(family));
+                self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))?;
+                self.check_machine(family)?;
+            }
+            Check::Memory => return self.check_processes(family),
+            Check::Folder => self.check_folder(family)?,
+            Check::Checkpoint if self.progress.as_ref().is_some_and(|it| it.is_rested()) => {
+                self.begin_copy(now)?;
+            }
+            Check::Checkpoint => {}
+        }
+        Ok(PATROL_GAP)
     }
 
     /// For a checkpoint that the program has newly declared, if its run could still give a result.
@@ -284,10 +310,11 @@ impl Watch<'_, '_> {
 
     /// Waits for the helpers' word, so that the answer covers all that the task has done so far.
     /// Gives `false` if the try goes on only as a survey.
-    fn check_undisturbed(&mut self, family: &[family::Process]) -> Result<bool, Fault> {
+    fn check_undisturbed(&mut self, family: &[Process]) -> Result<bool, Fault> {
         self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))?;
         self.check_outsiders(family)?;
-        self.granted.map_or(Ok(()), Granted::check)?;
+        let granted = self.warden.sandbox.granted().filter(|_| self.order.limits.patrol);
+        granted.map_or(Ok(()), Granted::check)?;
         let Some(listener) = &mut self.listener else { return Ok(true) };
         listener.settle(|it| openings::answer(it, self.stdout.as_mut(), &mut self.places))?;
         if !listener.has_missed {
@@ -297,10 +324,10 @@ impl Watch<'_, '_> {
         self.places.note_interruption()
     }
 
-    fn check_outsiders(&mut self, family: &[family::Process]) -> Result<(), Fault> {
+    fn check_outsiders(&mut self, family: &[Process]) -> Result<(), Fault> {
         let Some(outsiders) = &mut self.outsiders else { return Ok(()) };
         // Such a refusal takes no process id, so it can be that of a task that seems to have been alone.
-        if machine::is_near(self.most_threads, self.machine) {
+        if machine::is_near(self.warden.most_threads, &self.order.machine) {
             self.doubt = Some(Doubt::FewProcesses);
         }
         outsiders.check(family, self.leader)
@@ -317,7 +344,7 @@ impl Watch<'_, '_> {
     fn end_copy(&mut self) -> Result<(), Fault> {
         if self.progress.as_mut().map_or(Ok(false), |it| it.end_copy())? {
             // If the node has gone, the next reading shows it.
-            let _ = self.node.get_mut().write_all(&PROGRESSED);
+            let _ = (&self.warden.node).write_all(&PROGRESSED);
         }
         Ok(())
     }
@@ -360,7 +387,8 @@ impl Watch<'_, '_> {
     }
 
     fn hear(&mut self) -> Result<u8, Fault> {
-        self.node.bytes().next().and_then(Result::ok).ok_or(Fault::Dismissed)
+        let mut word = [0];
+        (&self.warden.node).read_exact(&mut word).map(|()| word[0]).map_err(|_| Fault::Dismissed)
     }
 
     /// Returns whether there was anything to read.
@@ -374,19 +402,19 @@ impl Watch<'_, '_> {
         Ok(length > 0)
     }
 
-    /// Returns how soon to check again.
-    fn check_processes(&mut self) -> Result<Duration, Fault> {
-        let family = family::descendants()?;
-        family::reap_orphans(&family, self.leader);
+    fn check_processes(&mut self, family: &[Process]) -> Result<Duration, Fault> {
+        family::reap_orphans(family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
-        let (file_bytes, shared_bytes) = (self.folder.bytes_in_memory()?, self.shared_bytes()?);
+        let (file_bytes, shared_bytes) =
+            (self.warden.folder.bytes_in_memory()?, self.shared_bytes()?);
         let measure = |written_bytes, input_bytes| {
             let files = memory::Files { written_bytes, input_bytes };
-            memory::used_bytes(&family, files, self.limits.memory_bytes)
+            memory::used_bytes(family, files, self.order.limits.memory_bytes)
         };
-        let used_bytes = measure(file_bytes + shared_bytes, self.inputs.bytes_in_memory());
-        let is_over = used_bytes > self.limits.memory_bytes || file_bytes > self.limits.file_bytes;
-        if is_over && self.folder.is_in_memory() {
+        let used_bytes = measure(file_bytes + shared_bytes, self.warden.inputs.bytes_in_memory());
+        let is_over = used_bytes > self.order.limits.memory_bytes
+            || file_bytes > self.order.limits.file_bytes;
+        if is_over && self.warden.folder.is_in_memory() {
             // Any mapping may be of a file that has grown since it was measured. On the disk, those
             // can be told from shared memory.
             self.check_memory(measure(shared_bytes, u64::MAX))?;
@@ -398,60 +426,71 @@ impl Watch<'_, '_> {
 
     /// Its files that are in memory even if it runs on the disk.
     fn shared_bytes(&self) -> io::Result<u64> {
-        Ok(self.shared.used_bytes()? + self.inputs.added_bytes_in_memory()?)
+        Ok(self.warden.shared.used_bytes()? + self.warden.inputs.added_bytes_in_memory()?)
     }
 
     fn check_memory(&self, used_bytes: u64) -> Result<(), Fault> {
-        let most = self.limits.memory_bytes;
+        let most = self.order.limits.memory_bytes;
         refuse_if(used_bytes > most, || format!("exceeded the memory limit of {most} bytes"))
     }
 
     fn memory_gap(&self, used_bytes: u64, file_bytes: u64) -> Duration {
-        let mut free_bytes = self.limits.memory_bytes.saturating_sub(used_bytes);
-        if self.folder.is_in_memory() {
-            free_bytes = free_bytes.min(self.limits.file_bytes.saturating_sub(file_bytes));
+        let mut free_bytes = self.order.limits.memory_bytes.saturating_sub(used_bytes);
+        if self.warden.folder.is_in_memory() {
+            free_bytes = free_bytes.min(self.order.limits.file_bytes.saturating_sub(file_bytes));
         }
         Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
     }
 
-    fn check_folder(&self, family: &[family::Process]) -> Result<(), Fault> {
-        let unnamed = open::unnamed(family, self.folder.root().as_os_str().as_encoded_bytes());
+    fn check_folder(&self, family: &[Process]) -> Result<(), Fault> {
+        let unnamed =
+            open::unnamed(family, self.warden.folder.root().as_os_str().as_encoded_bytes());
         let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
-        let most = self.limits.output_bytes;
-        let added = self.limits.patrol.then(|| self.inputs.additions()).into_iter().flatten();
+        let most = self.order.limits.output_bytes;
+        let added =
+            self.order.limits.patrol.then(|| self.warden.inputs.additions()).into_iter().flatten();
         let others = unnamed.map(|file| file.len()).chain(printed).chain(added);
         let is_exceeded = folder::exceeds(most, others)?;
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 
     /// Gives the run up if the kernel may have killed a part of it, or its disk may have been full.
-    fn check_machine(&mut self, family: &[family::Process]) -> Result<(), Fault> {
-        if self.kills.have_risen(self.machine) {
-            if self.folder.bytes_in_memory()? > HEAVY_FILE_BYTES {
+    fn check_machine(&mut self, family: &[Process]) -> Result<(), Fault> {
+        if self.warden.kills.have_risen(&self.order.machine) {
+            if self.warden.folder.bytes_in_memory()? > HEAVY_FILE_BYTES {
                 return Err(Fault::Outgrown);
             }
             return Err(io::Error::new(ErrorKind::OutOfMemory, OUT_OF_MEMORY).into());
         }
-        if self.forks.is_some_and(|(forks, before)| forks.count() > before) {
+        if self.warden.forks.as_ref().zip(self.forks).is_some_and(|(now, then)| now.count() > then)
+        {
             return Err(io::Error::other(OUT_OF_PROCESSES).into());
         }
         Ok(self.places.check(family)?)
     }
 }
 
-/// Makes a check if the task has run until `at`, and moves that on by the gap that the check gives.
-fn when_due(
-    started: Instant,
-    at: &mut Duration,
-    check: impl FnOnce() -> Result<Duration, Fault>,
-) -> Result<(), Fault> {
-    let now = started.elapsed();
-    if now >= *at {
-        // On a busy machine a check can wait long for a core, which is no reason to skip the next.
-        let before = processor_time();
-        *at = now + check()?.max((processor_time() - before) * PATROL_SHARE);
+/// Each has its own pace, since a walk of many files or pages is spaced out and the others must not be.
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Machine,
+    Memory,
+    Folder,
+    Checkpoint,
+}
+
+struct Patrol {
+    check: Check,
+    /// In the task's time.
+    at: Duration,
+    gap: Duration,
+    is_owed: bool,
+}
+
+impl Patrol {
+    fn new(check: Check, gap: Duration) -> Self {
+        Self { check, at: gap, gap, is_owed: true }
     }
-    Ok(())
 }
 
 fn processor_time() -> Duration {

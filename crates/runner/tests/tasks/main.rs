@@ -18,6 +18,7 @@ mod refusals;
 mod reuse;
 mod rig;
 mod sandbox;
+mod shelf;
 mod sizes;
 mod synthetic;
 mod views;
@@ -209,6 +210,7 @@ fn main() -> ExitCode {
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
             default_limits_grow_with_what_the_fleet_has_learned,
+            a_task_is_not_searched_while_it_sleeps_and_has_its_limits_once_it_wakes,
             many_files_count_together,
             an_output_at_the_limit_is_kept,
             memory_is_limited_for_one_process_and_for_all,
@@ -274,6 +276,7 @@ fn main() -> ExitCode {
             access_follows_each_change_between_two_runs,
             access_follows_a_change_to_a_folder_that_had_long_been_quiet,
             the_shared_folders_are_as_new_after_any_task,
+            the_warden_that_tells_of_doubts_makes_the_first_run,
             kinds_that_take_turns_keep_their_sandboxes,
             nothing_that_a_task_sets_on_its_folders_reaches_the_next,
         ],
@@ -293,6 +296,10 @@ fn main() -> ExitCode {
             a_replaced_file_of_a_readable_folder_stays_readable,
             settings_are_open_as_far_as_every_user_may_read_them,
             a_kernel_without_landlock_is_refused,
+        ],
+        shelf: [
+            a_kept_input_serves_later_runs_unless_it_was_changed_or_has_rotted,
+            kept_inputs_stay_within_their_room,
         ],
         sizes: [
             threads_follow_the_cores_on_every_node,

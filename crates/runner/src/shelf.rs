@@ -1,0 +1,136 @@
+//! Large inputs, laid out once and kept on the disk for later runs.
+//!
+//! A run has its copy to itself, so it may do with it what it likes. The warden takes away the files that
+//! it has changed, and the next run's check then fails as it does after rot.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use corvid_protocol::io::Job;
+use corvid_protocol::pack::Blob;
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::lock;
+use crate::protocol::{InputFile, InputForm, Kept, MEMORY_INPUT_BYTES};
+
+const FOLDER: &str = "inputs";
+const NAME: &str = "input";
+/// Smaller inputs are too many to keep each apart.
+const LEAST_BYTES: u64 = 1 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub struct Copy {
+    of: (Blob, InputForm),
+    /// Its name begins with the size.
+    folder: TempDir,
+    /// Of the verified bytes from which it was made.
+    pub sum: Sum,
+}
+
+/// It guards against rot, which needs no slower hash.
+#[derive(Default)]
+pub struct Sum(pub Xxh3Default);
+
+impl Write for Sum {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Copy {
+    fn is_sound(&self) -> bool {
+        let (path, mut sum) = (self.folder.path().join(NAME), Sum::default());
+        let is_read = if self.of.1 == InputForm::Folder {
+            corvid_tree::pack(&path, BufWriter::with_capacity(BUFFER_BYTES, &mut sum)).is_ok()
+        } else {
+            let file = File::open(path).map(|it| BufReader::with_capacity(BUFFER_BYTES, it));
+            file.and_then(|mut it| io::copy(&mut it, &mut sum)).is_ok()
+        };
+        is_read && sum.0.digest128() == self.sum.0.digest128()
+    }
+}
+
+pub struct Shelf {
+    dir: PathBuf,
+    most_bytes: u64,
+    /// Those that no run has, the last used first.
+    idle: Mutex<VecDeque<Copy>>,
+}
+
+impl Shelf {
+    pub fn new(dir: &Path, most_bytes: u64) -> Self {
+        Self { dir: dir.join(FOLDER), most_bytes, idle: Mutex::default() }
+    }
+
+    /// Gives the largest inputs a place, until the others fit in memory. Each comes by its position.
+    pub async fn lend(&self, job: &Job, files: &mut [InputFile]) -> io::Result<Vec<(usize, Copy)>> {
+        let (mut rest, mut room) = (files.iter().map(|it| it.size).sum::<u64>(), self.most_bytes);
+        let is_whole = |it: &InputFile| !matches!(it.form, InputForm::FileOf { .. });
+        let mut large = Vec::from_iter(files.iter_mut().enumerate());
+        large.retain(|(_, it)| it.size >= LEAST_BYTES && is_whole(it));
+        large.sort_by_key(|(_, it)| !it.size);
+        let mut lent = Vec::new();
+        for (position, file) in large {
+            if rest <= MEMORY_INPUT_BYTES || file.size > room {
+                continue;
+            }
+            (rest, room) = (rest - file.size, room - file.size);
+            let of = (job.inputs[position].1.blob, file.form.clone());
+            let (copy, is_there) = match self.take(&of).await? {
+                Some(copy) => (copy, true),
+                None => {
+                    fs::create_dir_all(&self.dir)?;
+                    let folder = TempDir::with_prefix_in(format!("{}-", file.size), &self.dir)?;
+                    (Copy { of, folder, sum: Sum::default() }, false)
+                }
+            };
+            let name = copy.folder.path().file_name().unwrap_or_default();
+            file.kept = Some(Kept { path: Path::new(FOLDER).join(name).join(NAME), is_there });
+            lent.push((position, copy));
+        }
+        Ok(lent)
+    }
+
+    async fn take(&self, of: &(Blob, InputForm)) -> io::Result<Option<Copy>> {
+        let found = {
+            let mut idle = lock(&self.idle);
+            idle.iter().position(|it| it.of == *of).and_then(|at| idle.remove(at))
+        };
+        let Some(copy) = found else { return Ok(None) };
+        Ok(spawn_blocking(move || copy.is_sound().then_some(copy)).await?)
+    }
+
+    pub fn put_back(&self, lent: Vec<(usize, Copy)>) {
+        for (_, copy) in lent {
+            lock(&self.idle).push_front(copy);
+        }
+        self.trim(self.most_bytes);
+    }
+
+    /// Deletes those that have been idle longest, until the others take no more than this.
+    pub fn trim(&self, mut room: u64) {
+        let mut idle = lock(&self.idle);
+        let fits = |it: &&Copy| room.checked_sub(it.of.0.size).map(|left| room = left).is_some();
+        let fitting = idle.iter().take_while(fits).count();
+        if fitting < idle.len() {
+            let rest = idle.split_off(fitting);
+            spawn_blocking(|| drop(rest));
+        }
+    }
+}
+
+/// What the copies take of the disk, given the runner's folder.
+pub fn kept_input_bytes(dir: &Path) -> u64 {
+    let size = |it: fs::DirEntry| it.file_name().to_str()?.split_once('-')?.0.parse::<u64>().ok();
+    fs::read_dir(dir.join(FOLDER)).into_iter().flatten().flatten().filter_map(size).sum()
+}
