@@ -109,6 +109,8 @@ browserTest("the form for plans keeps its draft and its receipt", async (rig) =>
   await follow(page, "Submit");
   const file = planFile(rig, { name: "t" });
   await page.getByLabel("Choose a file").setInputFiles(file);
+  // Chromium notes a chosen file's time a moment later, and surely before it reads the file.
+  await page.getByLabel("Choose a file").evaluate((input) => input.files[0].text());
   utimesSync(planFile(rig, { name: "edited" }), 1e9, 1e9);
   await button.click();
   await sees(page, "plan.json has changed or moved since it was chosen");
