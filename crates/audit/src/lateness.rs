@@ -56,17 +56,30 @@ impl Auditor {
         }
     }
 
-    fn why_not_run(&self, task: Task, inputs: &[Source], due: Millis) -> Cause {
-        let made = |input: &Source| match *input {
+    /// Where and when it first existed.
+    fn made(&self, input: &Source) -> Option<(NodeId, Millis)> {
+        match *input {
             Source::Raw(raw) => Some((raw.node, raw.at)),
             Source::Task(input) => {
                 self.progress.journeys[input].first_output().map(|run| (run.node, run.ended))
             }
             Source::Missing => None,
-        };
+        }
+    }
+
+    /// When the plan and every input existed, anywhere.
+    pub(crate) fn inputs_made_at(&self, task: Task, inputs: &[Source]) -> Option<Millis> {
         let submitted = self.tasks.plans[task.plan].at;
-        let since =
-            inputs.iter().try_fold(submitted, |since, input| Some(since.max(made(input)?.1)));
+        inputs.iter().try_fold(submitted, |since, input| Some(since.max(self.made(input)?.1)))
+    }
+
+    pub(crate) fn lead_made_on(&self, task: Task, inputs: &[Source]) -> Option<NodeId> {
+        Some(self.made(inputs.get(self.tasks.block(task).lead as usize)?)?.0)
+    }
+
+    fn why_not_run(&self, task: Task, inputs: &[Source], due: Millis) -> Cause {
+        let submitted = self.tasks.plans[task.plan].at;
+        let since = self.inputs_made_at(task, inputs);
         let runtime = self.tasks.block(task).runtime;
         let Some(since) = since.filter(|&since| since + runtime <= due) else {
             let needs_tasks = inputs.iter().any(|input| matches!(input, Source::Task(_)));
@@ -82,10 +95,9 @@ impl Auditor {
         if self.progress.journeys[task].runs.iter().any(|run| run.ended < due) {
             return Cause::Failed;
         }
-        let lead = inputs.get(self.tasks.block(task).lead as usize).and_then(made);
         let first_holder = || self.lease.grants_of(task).next().map(|grant| grant.holder);
         let home = self.tasks.home(task);
-        let node = lead.map(|(node, _)| node).or_else(first_holder).unwrap_or(home);
+        let node = self.lead_made_on(task, inputs).or_else(first_holder).unwrap_or(home);
 
         // That node could have run it from when it knew of the plan until its last way home.
         let last = self.ceiling.departure(node, due, home).unwrap_or(due).max(since);

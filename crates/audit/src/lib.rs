@@ -29,6 +29,7 @@ pub mod report;
 mod score;
 mod seals;
 mod tasks;
+pub mod timing;
 
 pub use crate::checks::derived::Derived;
 pub use crate::replacements::Replacements;

@@ -12,6 +12,7 @@ use crate::ceiling::LeastWaits;
 use crate::costs::Cost;
 use crate::failures::Failure;
 use crate::months::Month;
+use crate::timing::Timing;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -28,6 +29,7 @@ pub struct Report {
     pub deliveries_by_node: BTreeMap<String, Deliveries>,
     pub flagged: u64,
     pub wait_s: Percentiles,
+    pub timing: Timing,
     pub failures: Vec<Failure>,
     pub raw: RawData,
     pub duplicate_share: f64,
@@ -244,14 +246,18 @@ impl Violations {
 }
 
 impl Percentiles {
+    pub fn of(times: Vec<Millis>) -> Self {
+        let [p50, p95, p99] = Self::at(times, [50, 95, 99]);
+        Self { p50, p95, p99 }
+    }
+
     /// By nearest rank, in seconds. All are 0 if there are no times.
-    pub fn of(mut times: Vec<Millis>) -> Self {
+    pub(crate) fn at(mut times: Vec<Millis>, percents: [usize; 3]) -> [f64; 3] {
         times.sort_unstable();
-        let at = |percent: usize| {
+        percents.map(|percent| {
             let rank = (times.len() * percent).div_ceil(100).saturating_sub(1);
             times.get(rank).map_or(0.0, |&time| time as f64 / 1e3)
-        };
-        Self { p50: at(50), p95: at(95), p99: at(99) }
+        })
     }
 }
 

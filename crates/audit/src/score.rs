@@ -48,7 +48,9 @@ impl Auditor {
         };
         self.count_tasks(&mut report);
         self.count_runs(&mut report);
-        self.count_waits(&mut report);
+        let earliest_ends = self.earliest_ends();
+        self.count_waits(&mut report, &earliest_ends);
+        report.timing = self.timing(&earliest_ends);
         report
     }
 
@@ -159,9 +161,8 @@ impl Auditor {
     }
 
     /// How long the accepted tasks waited, and why the late ones were late.
-    fn count_waits(&self, report: &mut Report) {
+    fn count_waits(&self, report: &mut Report, done_at: &PerTask<Millis>) {
         let mut waits = BTreeMap::<u8, (Vec<_>, Vec<_>)>::new();
-        let done_at = self.earliest_ends();
         let mut late = BTreeMap::<_, BTreeMap<Cause, u64>>::new();
         self.review_tasks(|task, ready, cause| {
             if let (Some(ready), Some(at)) = (ready, self.progress.journeys[task].counted_at()) {

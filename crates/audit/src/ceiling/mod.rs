@@ -177,6 +177,11 @@ impl Ceiling {
             [node.index()]
     }
 
+    /// For each node that is up, a label that it shares with those in its reach.
+    pub(crate) fn groups_at(&self, at: Millis) -> Vec<Option<usize>> {
+        self.groups.at(at)
+    }
+
     /// Tells when something that a node has at a given time can be at `target`, which may be any node.
     pub fn ways_to(&self, target: NodeId) -> impl Fn(NodeId, Millis) -> Option<Millis> {
         let arrivals = self.groups.arrivals(target);

@@ -20,6 +20,7 @@ pub(super) struct Groups {
     nodes: usize,
     last_step: u32,
     eras: Vec<Era>,
+    outages: Vec<(NodeId, Range<Millis>)>,
 }
 
 /// Steps in which no link changes.
@@ -82,7 +83,8 @@ impl Groups {
                 span(steps.clone(), &|by| Change::Pass(Pass { from, to, delay }, by));
             }
         }
-        for (node, Range { start, end }) in outages {
+        let outages = Vec::from_iter(outages);
+        for &(node, Range { start, end }) in &outages {
             span(step_of(start + STEP - 1)..step_of(end), &|by| Change::Outage(node, by));
         }
         changes.sort_by_key(|&(step, _)| step);
@@ -106,7 +108,23 @@ impl Groups {
                 eras.push(Era { steps: step..next, members: members(nodes, live), passes });
             }
         }
-        Self { nodes, last_step, eras }
+        Self { nodes, last_step, eras, outages }
+    }
+
+    /// For each node that is up, one of its group, which is the same for all of them.
+    pub fn at(&self, at: Millis) -> Vec<Option<usize>> {
+        let mut labels = Vec::from_iter((0..self.nodes).map(Some));
+        let later = &self.eras[self.eras.partition_point(|era| era.steps.end <= step_of(at))..];
+        if let Some(era) = later.first().filter(|era| era.steps.contains(&step_of(at))) {
+            for group in era.groups() {
+                let first = group.clone().next();
+                group.for_each(|node| labels[node] = first);
+            }
+        }
+        for (node, _) in self.outages.iter().filter(|(_, outage)| outage.contains(&at)) {
+            labels[node.index()] = None;
+        }
+        labels
     }
 
     /// Works backwards from the end: what a group has in one era arrives as soon as what its

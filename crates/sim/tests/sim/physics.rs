@@ -1,6 +1,7 @@
 //! The simulated world behaves as the scenario says, and the report counts what happened.
 
 use corvid_audit::report::Cause;
+use corvid_audit::timing::{Phase, Use};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::swarm::Case;
@@ -136,5 +137,26 @@ fn the_report_says_why_tasks_were_late() -> Outcome {
     // Alone, the rover finishes five tasks within the hour, but can get none accepted.
     let late = audited(world).late;
     assert_eq!(late, [(Cause::NoInput, 1), (Cause::NoSlot, 4), (Cause::Votes, 5)].into());
+    Ok(())
+}
+
+#[test]
+fn the_report_says_where_the_time_went() -> Outcome {
+    let tasks = task("t/{i}", "", "each = { i = \"1..3\" }");
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &tasks).start();
+    let nodes = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
+    world.run_for(50 * MINUTE)?;
+    world.connect_all(&nodes, FAST);
+    world.run_for(HOUR)?;
+    // One rover runs them in turn, and then waits for votes. None is left to share after the second.
+    let timing = audited(world).timing;
+    let minutes = |seconds: f64| (seconds / 60.0).round();
+    let phases = [Phase::Start, Phase::Run, Phase::Home, Phase::Votes];
+    assert_eq!(phases.map(|it| minutes(timing.nodes_s[&it].last)), [20.0, 30.0, 30.0, 50.0]);
+    assert_eq!(phases.map(|it| minutes(timing.each_task_s[&it].p50)), [10.0, 10.0, 0.0, 30.0]);
+    assert_eq!([timing.limit_s.last, timing.tasks_s.last].map(minutes), [10.0, 50.0]);
+    let uses = [Use::Running, Use::WorkOutOfReach, Use::NoWork];
+    assert_eq!(uses.map(|it| (100.0 * timing.slots[&it]).round()), [25.0, 50.0, 25.0]);
+    assert_eq!((timing.last[0].node.as_str(), timing.last[0].tasks), ("rover-1", 3));
     Ok(())
 }
