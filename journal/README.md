@@ -177,6 +177,7 @@ These are measurements and checks, with their methods.
 - [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)
 - [What the fixes of 0.6.0 cost](runs/costs-of-0.6.0.md)
 - [Where the payload goes](runs/where-the-payload-goes.md)
+- [Where the time goes](runs/where-the-time-goes.md)
 - [Where urgent results for Earth lose their time](runs/urgent-results-for-earth.md)
 
 ## Bugs
