@@ -323,6 +323,15 @@ fn tasks_that_wait_for_a_device_leave_the_slots_to_others() {
 }
 
 #[test]
+fn a_device_does_not_stand_idle_behind_cheaper_work() {
+    let plan = on_gpu(tasks("seen", 55, "1m", "1h", "")) + &tasks("plain", 170, "1m", "1h", "");
+    let mut world = lone_lander(&with_gpu(1), &plan, Options::default());
+    let are_all = |world: &_| are_final("seen", 55)(world) && are_final("plain", 170)(world);
+    assert!(world.wait_for(HOUR, are_all).unwrap());
+    audited(world);
+}
+
+#[test]
 fn urgent_work_takes_a_device_from_a_long_task_and_stops_no_other() {
     let plan = on_gpu(tasks("long", 1, "2h", "1d", "priority = 1"))
         + &tasks("plain", 2, "2h", "1d", "priority = 0")

@@ -134,6 +134,7 @@ impl WorkMut<'_> {
         let Some(lane) = self.cx.policy.borrow_mut().pick(&self.summary().view()) else {
             return false;
         };
+        let lane = self.lane_for_idle_device(lane.urgency, room).unwrap_or(lane);
         let Some(task) = self.next_in_lane(lane) else { return false };
         let next = blocked.unwrap_or(Blocked { urgency: lane.urgency, wait: Millis::MAX });
         if let Some(curfew) = self.curfew(task) {
@@ -160,6 +161,24 @@ impl WorkMut<'_> {
             return self.fill_in(next.wait, next.urgency);
         }
         true
+    }
+
+    /// A task that is wide by its device looks dear to the policy, but leaves slots to others, while
+    /// time that the device stands idle is lost. So it goes before other work of its priority.
+    fn lane_for_idle_device(&self, picked: Urgency, room: Capacity) -> Option<LaneId> {
+        let (spec, now) = (self.cx.spec(), self.cx.mission_time());
+        spec.devices.first()?;
+        let standing = |it: Urgency| (it.due > now, it.priority);
+        let suits = |lane: &LaneId| {
+            let task = self.next_in_lane(*lane).filter(|&task| self.curfew(task).is_none());
+            task.map(|task| self.share_of(task)).is_some_and(|share| {
+                share.most_on_device(spec).is_some_and(|runs| runs * share.cores < room.cores)
+                    && self.work.slots.occupancy.fits(share, room)
+            })
+        };
+        let lanes = self.work.agenda.lanes().map(|lane| lane.id);
+        let lanes = lanes.filter(|it| it.width > 1 && standing(it.urgency) >= standing(picked));
+        lanes.filter(suits).max_by_key(|it| it.urgency.rank(now))
     }
 
     /// Starts the most urgent task that fits now, and should end `within` this time or outranks the
