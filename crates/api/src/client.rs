@@ -314,6 +314,10 @@ impl Client {
         self.ask(&["failures"], query).await
     }
 
+    pub async fn good_runs(&self, query: &NameQuery) -> Result<View<Vec<crate::GoodRun>>> {
+        self.ask(&["logs"], query).await
+    }
+
     pub async fn flags(&self, query: &FlagsQuery) -> Result<View<Page<Flag>>> {
         self.ask(&["flags"], query).await
     }

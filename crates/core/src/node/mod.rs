@@ -113,6 +113,7 @@ impl Node {
             Event::FetchFailed(peer, pack) => self.storage_mut().fetch_failed(peer, pack),
             Event::Progressed(job) => self.work_mut().job_progressed(job),
             Event::Exited(job) => self.work_mut().job_exited(job),
+            Event::Logged { job, log, blob } => self.work_mut().job_logged(job, log, blob),
             Event::Finished { job, output, blob, unsure } => {
                 self.work_mut().job_ended(job, output, blob, End::Finished { unsure })
             }

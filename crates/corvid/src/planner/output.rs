@@ -195,7 +195,7 @@ pub fn print_error(code: Option<Code>, exit: Exit, message: &str) {
     _ = writeln!(Stdout, "{json}");
 }
 
-fn age(as_of: &AsOf) -> String {
+pub fn age(as_of: &AsOf) -> String {
     let contact = match (as_of.links, as_of.heard_s) {
         (0, None) => "which has heard from no other node".to_owned(),
         (0, Some(age)) if as_of.correspondents > 0 => {

@@ -18,6 +18,7 @@ mod history;
 mod homes;
 mod lineage;
 mod linger;
+mod logs;
 mod measured;
 mod metrics;
 mod misspellings;
@@ -175,6 +176,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(plans::tasks))
         .routes(routes!(plans::selection))
         .routes(routes!(plans::failures))
+        .routes(routes!(logs::logs))
         .routes(routes!(plans::flags))
         .routes(routes!(orders::order))
         .routes(routes!(outlook::preview_orders))

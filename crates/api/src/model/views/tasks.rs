@@ -240,6 +240,15 @@ pub struct Why {
     pub edition_of: Option<String>,
 }
 
+/// A run that ended well, and logged something. The end of that is the dataset `log`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GoodRun {
+    pub kind: String,
+    pub task: String,
+    pub node: String,
+    pub log: String,
+}
+
 /// A run that gave no result. Its log is the dataset `log`, unless there is a `reason`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {

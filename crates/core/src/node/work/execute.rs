@@ -2,6 +2,7 @@
 
 mod hosts;
 mod load;
+mod logs;
 mod measuring;
 mod occupancy;
 mod outputs;
