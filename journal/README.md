@@ -33,6 +33,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A stand-in for `/tmp`](decisions/a-stand-in-for-tmp.md)
 - [A team's runway](decisions/a-teams-runway.md)
 - [A time on every dataset](decisions/a-time-on-every-dataset.md)
+- [Accelerators: counted like memory, and opened in the sandbox](decisions/devices.md)
 - [Acceptance by terms](decisions/acceptance-by-terms.md)
 - [Adding keys to plans](decisions/plan-keys.md)
 - [An idle node](decisions/an-idle-node.md)
