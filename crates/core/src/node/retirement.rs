@@ -25,7 +25,7 @@ impl Node {
     }
 
     /// The operator also vouches that the node's disk is gone, so it is the one loss that the
-    /// promises allow for. Only a term of three needs to know that.
+    /// promises allow for. Only a term of three and contending rivals need to know that.
     pub(super) fn retire_destroyed(&mut self, node: NodeId) -> Result<(), Refusal> {
         self.retire(node)?;
         let fact = Retired([(node, self.cx.mission_time())].into());

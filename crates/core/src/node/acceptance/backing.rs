@@ -6,7 +6,8 @@
 //! A new term keeps to the plan that had votes before it. If several had, they *contend*: an absent node
 //! may have accepted any of them. The one with most voters is backed once it is known that no other was
 //! accepted. The members of the [`ended`] terms can often tell. Otherwise [sweeps](crate::sync::sweeps) do:
-//! a node that has signed knows the new term, and counts the old votes no more.
+//! a node that has signed knows the new term, and counts the old votes no more. Sweeps pass retired nodes
+//! by, so they tell nothing while one of those may have its disk.
 
 mod ended;
 
@@ -109,9 +110,8 @@ impl AcceptanceMut<'_> {
         all().filter(|&id| best.is_some() && claim(id) == best).collect()
     }
 
-    /// After the sweeps every member knows the same votes, and later ones only add to the winner's. If
-    /// retired nodes have accepted a plan, it is likeliest that one. Before the sweeps members may know
-    /// different votes, so only the greatest id can win, and only while it leads.
+    /// After the sweeps every member knows the same votes, and later ones only add to the winner's. Before
+    /// them members may know different votes, so only the greatest id can win, and only while it leads.
     fn winner(&self, contenders: &BTreeSet<PlanId>) -> Option<PlanId> {
         let Contests { tickets, ended } = &self.acceptance.contests;
         let rank = |&id: &PlanId| (self.side(id, |_, _| true).1.len(), id);
@@ -120,8 +120,12 @@ impl AcceptanceMut<'_> {
         let is_out = |&plan: &PlanId| ended.is_some_and(|it| it.rules_out(plan));
         let is_swept =
             tickets.get(contenders).is_some_and(|&it| self.cx.sync.sweeps.has_passed(it));
-        let is_early = contenders.last() == Some(&leader) && contenders.range(..leader).all(is_out);
-        (is_swept || is_early).then_some(leader)
+        let ledger = &self.cx.ledger;
+        let may_go_on = match contenders.iter().filter(|&&it| it != leader).all(is_out) {
+            true => is_swept || contenders.last() == Some(&leader),
+            false => is_swept && ledger.retired().all(|(node, _)| ledger.is_destroyed(node)),
+        };
+        may_go_on.then_some(leader)
     }
 
     fn panel_of(&self, plan: PlanId) -> PanelId {

@@ -260,9 +260,9 @@ fn a_witness_that_hears_both_sides_at_once_accepts_one() {
 }
 
 #[test]
-fn or_once_the_absent_one_is_retired() {
+fn or_once_the_absent_one_is_known_to_be_destroyed() {
     let mut bench = split_votes(false);
-    bench.command(2, Command::Retire(NodeId(4))).unwrap();
+    bench.command(2, Command::RetireDestroyed(NodeId(4))).unwrap();
     (0..8).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 5]]));
     assert_eq!(bench.accepted.len(), 1);
 }

@@ -37,31 +37,50 @@ fn votes_that_come_before_their_term_free_no_member_of_the_old_one() {
     }
 }
 
-/// Each plan gets two votes. The fifth witness carries the lesser, and is retired with the only other node that knows it.
-fn retire_with_the_fifth(node: usize) -> (Vec<PlanId>, PlanId) {
+/// Each plan gets two votes, and the fifth witness carries one with that node. It is then retired, and
+/// the node too, unless it `forgets`.
+fn retire_the_fifth(node: usize, forgets: bool) {
     let (mut bench, plans) = submitted_in_order();
     regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    let backup = bench.hosts[node].disk.clone();
     regroup(&mut bench, &[&[node, 4]]);
-    assert_eq!(accepted_among(&bench, &plans), [plans[0]]);
-    for node in [node, 4] {
-        bench.command(1, Command::Retire(NodeId(node as u16))).unwrap();
+    assert_eq!(accepted_among(&bench, &plans), [plans[node % 2]]);
+    regroup(&mut bench, &[]);
+    let planner = 1 - node % 2;
+    bench.command(planner, Command::Retire(NodeId(4))).unwrap();
+    if forgets {
+        bench.restart(node, backup);
+    } else {
+        bench.command(planner, Command::Retire(NodeId(node as u16))).unwrap();
     }
-    (0..32).for_each(|_| regroup(&mut bench, &[&[2 - node, 1, 3, 5]]));
-    (accepted_among(&bench, &plans), plans[0])
+    let left = Vec::from_iter([0, 1, 2, 3, 5].into_iter().filter(|&it| forgets || it != node));
+    (0..32).for_each(|_| regroup(&mut bench, &[&left]));
+    assert_eq!(accepted_among(&bench, &plans), [plans[node % 2]], "node {node}");
 }
 
 #[test]
-fn the_plan_with_most_voters_goes_on_if_all_that_know_it_accepted_are_retired() {
-    let (accepted, lesser) = retire_with_the_fifth(2);
-    assert_eq!(accepted, [lesser]);
+fn no_rival_goes_on_if_all_that_know_of_an_acceptance_are_retired() {
+    (0..4).for_each(|node| retire_the_fifth(node, false));
 }
 
-/// Without its home, the lesser plan gets no further vote.
 #[test]
-#[should_panic(expected = "both are accepted")]
-fn known_issue_so_does_one_that_only_ties() {
-    let (accepted, lesser) = retire_with_the_fifth(0);
-    assert_eq!(accepted, [lesser], "both are accepted");
+fn nor_if_one_of_them_is_retired_and_the_other_restored() {
+    (0..4).for_each(|node| retire_the_fifth(node, true));
+}
+
+/// No vote is sent toward the fifth witness, but a backup has two. So the four cannot choose a plan.
+#[test]
+fn either_rival_can_be_accepted_after_all_of_their_voters_have_met() {
+    for node in [0, 1] {
+        let (mut bench, plans) = submitted_in_order();
+        regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+        let backup = bench.hosts[node].disk.clone();
+        regroup(&mut bench, &[&[0, 1, 2, 3]]);
+        regroup(&mut bench, &[]);
+        bench.restart(node, backup);
+        regroup(&mut bench, &[&[node, 4]]);
+        assert_eq!(accepted_among(&bench, &plans), [plans[node]]);
+    }
 }
 
 /// Joins random pairs, and lets a few messages through.
