@@ -36,6 +36,8 @@ pub enum Evidence {
     Submitted { submission: usize, plan: PlanId },
     /// The node made an edition or a revision, which has these bytes. `heard` is as in [`Self::Held`].
     Derived { plan: PlanId, bytes: Vec<u8>, heard: Option<Vec<String>> },
+    /// The node has just minted tokens of this repeat, while it had the definitions of these derived plans.
+    MadeRepeat { plan: PlanId, bytes: Vec<u8>, known: Vec<PlanId> },
     /// The node is about to be asked for one of the scenario's releases.
     ReleaseAsked(Vec<String>),
     /// It has answered the releases that it was asked for.

@@ -64,6 +64,8 @@ pub struct Tasks {
     written: FxHashMap<usize, Arc<Plan>>,
     /// For each repeat with an accepted result, the id under which it got its first.
     carried: FxHashMap<usize, PlanId>,
+    /// The plans of repeats whose making has been judged.
+    pub made: FxHashSet<PlanId>,
     /// The renewed first repeats whose submission has been seen.
     dated: FxHashSet<usize>,
     outputs: FxHashMap<NameKey, (u32, u32)>,

@@ -74,6 +74,35 @@ fn a_release_excuses_a_moved_item_only_if_it_is_the_put_that_was_stored_before()
     assert_eq!(broken("raw", born, &[0, 3]), 1, "a put after the release is passed off as moved");
 }
 
+/// The pack is saved and released. The first rover puts its item again at that minute, and the `others`
+/// and it then delete their copies.
+fn after_a_repeated_put(minute: u64, others: &[u16], then: Vec<Entry>) -> u64 {
+    let pack = &old_raw();
+    let put = Evidence::Produced { name: "old/raw".into(), hash: pack.items[0].blob.hash };
+    let first = vec![stored(0, pack.clone()), (minute * MINUTE, 0, put)];
+    let dropped = [dropped_at(5, others, pack), dropped_at(6, &[0], pack)].concat();
+    play("[]", [first, saved_at(1, pack), released_at(3), dropped, then].concat()).saved
+}
+
+#[test]
+fn a_release_excuses_no_deletion_of_what_was_put_again_after_it() {
+    let broken = |minute, others| after_a_repeated_put(minute, others, Vec::new());
+    assert_eq!([broken(2, &LANDERS), broken(4, &[])], [0, 0]);
+    assert_eq!([broken(4, &LANDERS), broken(4, &[3])], [1, 1]);
+}
+
+#[test]
+fn unless_that_put_had_a_copy_of_its_own_or_its_node_lost_data() {
+    let mut copy = Manifest::clone(&old_raw());
+    copy.id.seq = 1;
+    let open = Evidence::HoldsOpen(copy.items[0].blob.hash);
+    let broken = |node, it| after_a_repeated_put(4, &LANDERS, vec![(7 * MINUTE, node, it)]);
+    assert_eq!(broken(0, Evidence::Stored(copy.into())), 0);
+    for excuse in [open, Evidence::DiskReplaced(Vec::new())] {
+        assert_eq!([broken(0, excuse.clone()), broken(1, excuse)], [0, 1]);
+    }
+}
+
 #[test]
 fn a_release_that_was_never_answered_covers_nothing_after_its_node_restarts() {
     let broken = |restart| {

@@ -40,31 +40,47 @@ fn bytes(name: &str, inputs: &[Hash]) -> String {
     format!("{name}{inputs:?}")
 }
 
-/// The table is revised, and the repeat is made again to read the `substitute`. Then one of its plans
-/// has a result accepted that was made from the dataset `read`.
-fn wrong_answers(substitute: &str, plan: PlanId, read: &str) -> u64 {
-    let scenario = scenario();
-    let [tables, daily] = [0, 1].map(|it| &scenario.submissions[it].plan);
-    let mut revision = tables.def().clone();
+/// A revision with this digit in its tag, which replaces the table of the plan `of`.
+fn revision(scenario: &Scenario, digit: char, of: PlanId) -> Plan {
+    let (mut revision, tag) =
+        (scenario.submissions[0].plan.def().clone(), format!("@0000000{digit}"));
     revision.blocks.truncate(1);
-    (revision.name, revision.blocks[0].name) = ("t@r1".into(), "table@0000000a".into());
-    let (tag, replaces) = ("@0000000a".into(), vec![(TABLES, vec![[0, 1]])]);
-    let key = Revision { of: TABLES, tag, input_tags: [].into(), own: 1, replaces };
+    (revision.name, revision.blocks[0].name) = (format!("t@r{digit}"), format!("table{tag}"));
+    let replaces = vec![(of, vec![[0, 1]])];
+    let key = Revision { of, tag, input_tags: [].into(), own: 1, replaces };
     revision.keys.insert(PlanKey::Revision(key));
-    let revision = Plan::new(revision, &scenario.fleet).unwrap();
+    Plan::new(revision, &scenario.fleet).unwrap()
+}
+
+fn reading(scenario: &Scenario, substitute: &str) -> Plan {
     let substitutes = [("table".into(), substitute.into())].into();
     let renewal = Renewal { round: 1, substitutes, ..Renewal::default() };
-    let renewed = daily.renewed(renewal, &scenario.fleet).unwrap();
+    scenario.submissions[1].plan.renewed(renewal, &scenario.fleet).unwrap()
+}
 
+fn derived(plan: PlanId, it: &Plan) -> Evidence {
+    Evidence::Derived { plan, bytes: it.to_bytes(), heard: Some(Vec::new()) }
+}
+
+/// The first rover has both plans, and has revised the table.
+fn revised(scenario: &Scenario) -> Auditor {
     let answer = |it: Question<'_>| Some(Hash::of(bytes(it.name, it.inputs).as_bytes()));
-    let mut auditor = Auditor::new(&scenario, Box::new(answer), 0);
+    let mut auditor = Auditor::new(scenario, Box::new(answer), 0);
     let mut show = |evidence| auditor.observe(0, NodeId(0), evidence);
     show(Evidence::Started(start(0)));
     show(Evidence::Submitted { submission: 0, plan: TABLES });
     show(Evidence::Submitted { submission: 1, plan: WRITTEN });
-    for (plan, it) in [(REVISION, revision), (RENEWED, renewed)] {
-        show(Evidence::Derived { plan, bytes: it.to_bytes(), heard: Default::default() });
-    }
+    show(derived(REVISION, &revision(scenario, 'a', TABLES)));
+    auditor
+}
+
+/// The repeat is made again to read the `substitute`. Then one of its plans has a result accepted that
+/// was made from the dataset `read`.
+fn wrong_answers(substitute: &str, plan: PlanId, read: &str) -> u64 {
+    let scenario = scenario();
+    let mut auditor = revised(&scenario);
+    let mut show = |evidence| auditor.observe(0, NodeId(0), evidence);
+    show(derived(RENEWED, &reading(&scenario, substitute)));
     let made = bytes("map/1", &[Hash::of(bytes(read, &[]).as_bytes())]);
     let (task, mut result) =
         (TaskId { plan, index: 0 }, Manifest::clone(&named_result(0, "map/1", &made)));
@@ -90,4 +106,43 @@ fn a_result_must_be_made_from_what_its_own_plan_reads() {
 fn another_dataset_is_no_substitute() {
     assert_eq!(wrong_answers("other", RENEWED, "other"), 1);
     assert_ne!(wrong_answers("table@0000000b", RENEWED, "table@0000000b"), 0);
+}
+
+#[test]
+fn a_repeat_reads_the_last_revision_that_its_maker_knew_unless_those_fork() {
+    let (scenario, second) = (scenario(), PlanId([5; 8]));
+    let flaws = |of, known: &[PlanId], read| {
+        let mut auditor = revised(&scenario);
+        auditor.observe(0, NodeId(0), derived(second, &revision(&scenario, 'b', of)));
+        let (bytes, known) = (reading(&scenario, read).to_bytes(), known.to_vec());
+        auditor.observe(0, NodeId(0), Evidence::MadeRepeat { plan: RENEWED, bytes, known });
+        auditor.violations().len()
+    };
+    let versions = ["table", "table@0000000a", "table@0000000b"];
+    assert_eq!(versions.map(|it| flaws(REVISION, &[], it)), [0, 0, 0]);
+    assert_eq!(versions.map(|it| flaws(REVISION, &[REVISION], it)), [1, 0, 0]);
+    assert_eq!(versions.map(|it| flaws(REVISION, &[REVISION, second], it)), [1, 1, 0]);
+    assert_eq!(versions.map(|it| flaws(TABLES, &[REVISION, second], it)), [0, 0, 0]);
+}
+
+#[test]
+fn a_renewed_repeat_holds_its_substitute_against_a_release_that_its_maker_had_not_heard_of() {
+    let (scenario, name) = (scenario(), "table@0000000a");
+    let broken = |is_renewed: bool| {
+        let mut auditor = revised(&scenario);
+        auditor.expect_releases(&[name.into()]);
+        let mut result = Manifest::clone(&named_result(0, name, &bytes(name, &[])));
+        let Origin::Result(lineage) = &mut result.items[0].origin else { unreachable!() };
+        lineage.task = TaskId { plan: REVISION, index: 0 };
+        let (pack, run) = (result.id, lineage.run);
+        let accepted = Evidence::Told(Notice::Accepted { plan: REVISION, tasks: 0..1, run });
+        let renewal = is_renewed.then(|| derived(RENEWED, &reading(&scenario, name)));
+        let release = [Evidence::ReleaseAsked(vec![name.into()]), Evidence::ReleaseAnswered];
+        let story = [Evidence::Stored(result.into()), accepted].into_iter().chain(renewal);
+        for (at, evidence) in (1..).zip(story.chain(release).chain([Evidence::Dropped(pack)])) {
+            auditor.observe(at, NodeId(0), evidence);
+        }
+        auditor.finish(Totals::default()).violations.saved
+    };
+    assert_eq!([broken(false), broken(true)], [0, 1]);
 }

@@ -1,7 +1,8 @@
 //! Editions and revisions, which nodes make in the course of a run.
 //!
 //! Their tasks are held to every promise, and count towards no total. An edition must also be its
-//! source's work on fewer inputs, and a revision must read nothing that it replaces.
+//! source's work on fewer inputs, and a revision must read nothing that it replaces. Nor may a repeat read what
+//! a revision has replaced, if its maker knew of that.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use corvid_core::time::Millis;
 use crate::auditor::Auditor;
 use crate::evidence::{Evidence, Hold};
 use crate::findings::Promise;
-use crate::tasks::Submitted;
+use crate::tasks::{Submitted, Task};
 
 impl Auditor {
     pub(crate) fn derived(&mut self, at: Millis, node: NodeId, id: PlanId, bytes: &[u8]) {
@@ -43,6 +44,47 @@ impl Auditor {
         let mut substitutes = plan.def().renewal()?.substitutes.iter();
         let (written, read) = substitutes.find(|(written, read)| !is_version(written, read))?;
         Some(format!("{name} reads {read}, which is no revision of {written}"))
+    }
+
+    /// Later mints are not its making. In a fork, no version is the right one.
+    pub(crate) fn made_repeat(&mut self, id: PlanId, bytes: &[u8], known: &[PlanId]) {
+        let is_new = self.tasks.made.insert(id);
+        let tasks = &self.tasks;
+        let places: Option<Vec<_>> = known.iter().map(|&it| tasks.plan(it)).collect();
+        let (true, Ok(repeat), Some(places)) =
+            (is_new, Plan::from_bytes(bytes, &self.fleet), places)
+        else {
+            return;
+        };
+        let revision = |place: usize| tasks.plans[place].plan.def().revision();
+        let stands = |task: &Task| {
+            let mut replaced =
+                places.iter().filter_map(|&it| revision(it)).flat_map(|it| it.replaced());
+            !replaced.any(|(of, it)| tasks.plan(of) == Some(task.plan) && it.contains(&task.index))
+        };
+        let flaw_of = |read: String| {
+            let old = tasks.named(&read).filter(|it| !stands(it))?;
+            let plain = tasks.plans[old.plan].plan.plain_name(old.index);
+            let version = |&plan: &usize| {
+                Some(Task {
+                    plan,
+                    index: revision(plan).and(tasks.plans[plan].plan.version_of(&plain))?,
+                })
+            };
+            let [right] = Vec::from_iter(places.iter().filter_map(version).filter(stands))[..]
+            else {
+                return None;
+            };
+            Some(format!(
+                "made {} read {read}, though it knew of {}",
+                repeat.def().name,
+                tasks.name(right)
+            ))
+        };
+        let inputs = (0..repeat.task_count()).flat_map(|task| repeat.inputs(task));
+        if let Some(flaw) = inputs.filter(|it| repeat.producer(it).is_none()).find_map(flaw_of) {
+            self.findings.broke(Promise::RightAnswer, |_| flaw);
+        }
     }
 
     /// Gives the plan's first flaw.

@@ -167,6 +167,7 @@ impl Auditor {
     }
 
     pub(crate) fn check_holds(&mut self) {
+        self.check_repeated_puts();
         if self.holds.packs.is_empty() {
             return;
         }

@@ -7,4 +7,5 @@ pub mod derived;
 pub mod holds;
 pub mod lease;
 pub mod raw;
+pub mod renewed;
 pub mod saved;
