@@ -34,6 +34,7 @@ impl Node {
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => self.cx.clocks.recall(&beacons),
+                Record::Undated(all) => self.plans_mut().load_undated(all),
                 Record::Starts(earlier) => starts = Some(earlier),
                 Record::Wariness(left) => self.cx.new_disk.resume(left),
                 Record::PartialPage(pack) => self.names_mut().load_partial_page(pack),

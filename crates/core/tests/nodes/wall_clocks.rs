@@ -89,12 +89,34 @@ fn a_start_in_mission_time_dates_a_standing_plan_whatever_the_clock() {
     }
 }
 
-/// A known issue. The next start cannot tell how long ago the plan was taken.
 #[test]
-#[should_panic(expected = "repeats run late")]
 fn a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted() {
     assert_eq!(accepted_after_a_second_restart(0, false), 3);
     assert_eq!(accepted_after_a_second_restart(WRONG[1], false), 3, "repeats run late");
+}
+
+/// Each case has the clock's errors at the two starts, and how long the node is off between them.
+#[test]
+fn the_period_is_kept_over_a_stop_or_a_correction_of_the_clock() {
+    let ([slow, fast], period) = ([-10 * SOL as i64, WRONG[1]], 8 * HOUR);
+    let cases = [(fast, fast, period), (slow, slow, period), (fast, 0, 0), (slow, 0, 0)];
+    for case @ (first, second, stop) in cases {
+        let mut bench = on_sol_20();
+        let disk = bench.hosts[0].disk.clone();
+        bench.wait(3 * SOL);
+        bench.restart_with_wall(0, disk, bench.now.saturating_add_signed(first));
+        bench.submit(0, &standing(&bench, period, &[]));
+        let taken = bench.now;
+        run_for(&mut bench, 5 * HOUR);
+        let disk = bench.hosts[0].disk.clone();
+        bench.wait(stop);
+        bench.restart_with_wall(0, disk, bench.now.saturating_add_signed(second));
+        bench.link_all();
+        for periods in 2..4 {
+            assert!(bench.run_until(|it| it.now >= taken + periods * period + period / 2));
+            assert_eq!(bench.accepted.len() as u64, periods + 1, "{case:?}");
+        }
+    }
 }
 
 #[test]

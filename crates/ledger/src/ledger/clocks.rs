@@ -100,7 +100,8 @@ impl Clock {
 
 /// How long this node was off before this start. No wall clock is trusted alone, so that is the lesser of
 /// what its own says, and the most by which a clock on its disk has proved to lag. The wall clock may have
-/// stood still, so it counts as saying at least what all the clocks of the first news lag by.
+/// stood still, so it counts as saying at least what all the clocks of the first news lag by. The clock of
+/// the last start lags on its own disk by nothing but the stop, so it is proof enough alone.
 #[derive(Clone, Debug, Default)]
 struct Stop {
     by_wall: Millis,
@@ -237,16 +238,19 @@ impl Clocks {
         let lags = Vec::from_iter(beacons.iter().filter_map(|it| self.lag_of(it, now)));
         let least = lags.iter().min().filter(|&&it| lags.len() > 1 && it >= LEAST_STOP);
         self.stop.by_wall = self.stop.by_wall.max(least.copied().unwrap_or(0));
-        if self.stop.by_wall == 0 {
-            self.stop.on_disk.clear();
-        }
     }
 
     pub fn hear(&mut self, beacon: Beacon, now: Millis) {
         self.merge(beacon, now);
         let proved = *self.stop.proved.get_or_insert(0);
-        let Some(lag) = self.lag_of(&beacon, now) else { return };
-        let stop = lag.min(self.stop.by_wall);
+        let stop = if self.stored.is_some_and(|it| it.start == beacon.start) {
+            let bound = Beacon { shelved_s: 0, ..beacon }.likely_s() * SECOND;
+            bound.saturating_sub(self.last_uptime() + now)
+        } else if proved < self.stop.by_wall {
+            self.lag_of(&beacon, now).unwrap_or(0).min(self.stop.by_wall)
+        } else {
+            return;
+        };
         if stop >= proved + LEAST_STOP {
             self.stop.proved = Some(stop);
             let more_s = ((stop + self.at_least(now)) / SECOND) as u32;

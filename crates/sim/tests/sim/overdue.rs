@@ -182,8 +182,7 @@ fn so_it_does_if_the_sleepers_wall_clock_stood_still() {
 }
 
 #[test]
-#[should_panic(expected = "its sleep is left out")]
-fn known_issue_and_if_its_first_peer_slept_as_long() {
+fn and_if_its_first_peer_slept_as_long() {
     let (mut world, [sleeper, dead]) = linked(Script::new()).unwrap();
     let (all, [other]) = (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["rover-2"]));
     world.cut_all(&all);

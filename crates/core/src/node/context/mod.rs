@@ -60,6 +60,8 @@ pub struct Context {
     pub absences: Absences,
     pub timetable: Timetable,
     postmarks: BTreeMap<NodeId, Postmark>,
+    /// For each correspondent, the latest reading of this start's clock that its letters have brought back.
+    echoes: BTreeMap<NodeId, Millis>,
     pub suspects: Suspects,
     pub new_disk: NewDisk,
     pub sync: Sync,
@@ -88,6 +90,7 @@ impl Context {
             absences: Absences::default(),
             timetable: Timetable::default(),
             postmarks: BTreeMap::new(),
+            echoes: BTreeMap::new(),
             suspects: Suspects::default(),
             new_disk: NewDisk::default(),
             sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))

@@ -3,6 +3,8 @@
 //! A [`Beacon`] leaves out the time that it spent in the post, since only wall clocks could tell that.
 //! It is right for leases, and for absence too: a node whose letters keep coming is not missing,
 //! however slow they are. But a planner must be told how old an answer really is.
+//!
+//! Either wall clock may be wrong. A letter is no older than the last word of this start that it echoes.
 
 use super::Context;
 use crate::ids::{NodeId, StartId};
@@ -16,6 +18,11 @@ impl Context {
     /// Call before the beacons of a letter, which was `written` at that mission time, are heard.
     pub fn stamp_beacons(&mut self, beacons: &[Beacon], written: Millis, earlier: &[Postmark]) {
         for &Beacon { start, reading_s, age_s, .. } in beacons {
+            if start == self.start {
+                // The first is the writer's own.
+                let echo = self.echoes.entry(beacons[0].start.node).or_default();
+                *echo = (Millis::from(reading_s) * SECOND).max(*echo);
+            }
             let given = written.saturating_sub(Millis::from(age_s) * SECOND);
             let place = earlier.binary_search_by_key(&start, |it| it.start);
             self.hear_postmark(
@@ -73,8 +80,9 @@ impl Context {
 
     /// No promise may rest on this.
     pub fn age_of_news(&self, node: NodeId, now: Millis) -> Option<Millis> {
-        let by_postmark =
-            self.postmark(node).map(|it| self.wall.mission_time(now).saturating_sub(it.given));
+        let most = self.echoes.get(&node).map_or(Millis::MAX, |&it| now.saturating_sub(it));
+        let by_wall = |it: Postmark| self.wall.mission_time(now).saturating_sub(it.given);
+        let by_postmark = self.postmark(node).map(|it| by_wall(it).min(most));
         self.clocks.last_heard(node, now).map(|(_, age)| age).max(by_postmark)
     }
 }

@@ -203,6 +203,11 @@ impl Context {
         self.undoubted_minutes().map_or(self.mission_time(), |minutes| minutes * MINUTE)
     }
 
+    /// The least that mission time can be, if a clock in doubt is no evidence.
+    pub fn time_by_disk(&self) -> Millis {
+        self.wall.on_disk.unwrap_or(0) + self.now
+    }
+
     /// Refuses a request that would fix a doubtful time for good. `instead` tells what else to do.
     pub fn check_clock(&self, instead: &str) -> Result<(), Refusal> {
         if !self.doubts_clock() {

@@ -27,6 +27,7 @@ use crate::node::access::PlansMut;
 use crate::node::context::Context;
 use crate::node::signals::Signal;
 use crate::plan::{NextRepeat, Plan, PlanDef, Renewal, Repeat, StandingId};
+use crate::record::Undated;
 use crate::time::{MINUTE, Millis, SECOND};
 
 /// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
@@ -52,8 +53,7 @@ pub struct Standing {
     /// The plans that this start found filed and that may be redos, each with how a name that it would
     /// redo begins. They are read only once there is a standing plan.
     unread: Vec<(PlanId, Box<[u8]>)>,
-    /// Those that this start took by a clock in doubt, each with when on the local clock.
-    undated: BTreeMap<StandingId, Millis>,
+    undated: BTreeMap<StandingId, Undated>,
     /// On the local clock.
     next_review: Millis,
 }

@@ -117,9 +117,8 @@ fn linked_witnesses_accept_soon_though_one_that_wrote_letters_is_destroyed() {
     assert_eq!(accepted_soon_after_a_meeting_of(5), 10, "results wait for a term");
 }
 
-/// A known issue, as in seed 3002751057. To a clock that is a day ahead, every letter looks a day old.
+/// As in seed 3002751057. By a wall clock that is a day ahead, every letter looks a day old.
 #[test]
-#[should_panic(expected = "no term with")]
 fn witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock() {
     for wrong in (0..6).map(NodeId) {
         let mut world = row_with_restarts_every(2 * HOUR, 4 * DAY);
