@@ -42,6 +42,8 @@ pub enum Error {
 pub struct Simulation {
     world: World,
     observer: Observer,
+    /// Of the budget of a case of the swarm.
+    pub(crate) events_left: u64,
 }
 
 /// Reads the worlds' logs.
@@ -113,6 +115,7 @@ impl Simulation {
                 breach: None,
                 kept: None,
             },
+            events_left: u64::MAX,
         };
         simulation.act(|_| ());
         Ok(simulation)

@@ -26,6 +26,8 @@ use crate::{Mishaps, Options, Whim};
 /// and then perhaps those of its own claims.
 const FINISH_TIME: Millis = 96 * HOUR;
 
+const MOST_EVENTS: u64 = 30_000_000;
+
 /// Short, since each calm must last for a whole pass.
 pub(super) const QUICK_SCRUB: Millis = 6 * HOUR;
 /// Seeds whose last six digits are at least this keep the default `scrub`, so rot lies unseen for sols.
@@ -61,6 +63,8 @@ pub const REACTING_SEEDS: Range<u64> = 2_300_000_000..2_400_000_000;
 pub const FIRST_GATED_SEED: u64 = 2_301_000_000;
 /// Seeds from this one on also have relays, and plans that name a `home`.
 pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
+/// Wide seeds that have the millions digit of this one also seal with counts.
+pub const FIRST_COUNTED_SEED: u64 = 2_005_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -73,6 +77,8 @@ pub struct Case {
     pub files: Vec<(String, String)>,
     pub options: Options,
     pub whims: Vec<Whim>,
+    /// A case that takes more fails, so that each has a verdict.
+    pub most_events: u64,
     pub(super) reactions: Vec<Reaction>,
     /// The spans in which the faults so far must be repaired, and the nodes that are linked in each.
     pub(super) calms: Vec<(Range<Millis>, Vec<NodeId>)>,
@@ -110,6 +116,7 @@ pub(super) struct Twists {
     /// One or two nodes are relays, and most plans name a `home`.
     pub relays: bool,
     pub default_scrub: bool,
+    pub counted_seals: bool,
 }
 
 impl Twists {
@@ -134,6 +141,7 @@ impl Twists {
             purges,
             relays: seed >= FIRST_RELAYED_SEED,
             default_scrub: seed % 1_000_000 >= DEFAULT_SCRUB_FROM,
+            counted_seals: seed / 1_000_000 % 10 == FIRST_COUNTED_SEED / 1_000_000 % 10,
         }
     }
 }
@@ -284,6 +292,7 @@ impl Case {
         let mut case = Self {
             files,
             whims: Vec::new(),
+            most_events: MOST_EVENTS,
             reactions: Vec::new(),
             options: Options {
                 policy: policy.into(),

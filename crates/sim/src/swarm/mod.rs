@@ -4,6 +4,7 @@
 //! a calm follows it in which the fleet must repair the loss. After the last storm one group is
 //! linked for good, the rest stay dark, and the group must finish all that it has the inputs for.
 
+mod announcements;
 mod case;
 mod dead_ends;
 mod fleet;
@@ -23,8 +24,8 @@ use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
 
 pub use self::case::{
-    Case, DEFAULT_SCRUB_FROM, FIRST_GATED_SEED, FIRST_MAILED_SEED, FIRST_RELAYED_SEED,
-    FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED, REACTING_SEEDS,
+    Case, DEFAULT_SCRUB_FROM, FIRST_COUNTED_SEED, FIRST_GATED_SEED, FIRST_MAILED_SEED,
+    FIRST_RELAYED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED, REACTING_SEEDS,
 };
 use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
@@ -53,6 +54,12 @@ pub enum Failure {
     Unflagged(String),
     #[error("release: {0}")]
     Returned(String),
+    #[error("seal: {0}")]
+    Miscounted(String),
+    #[error("feed: {0}")]
+    Unconfirmed(String),
+    #[error("effort: the budget of events is spent at {} s", .0 / SECOND)]
+    Restless(Millis),
 }
 
 /// A case goes on for this long after a task is first reported as failed.
@@ -68,6 +75,7 @@ impl Case {
     pub fn run(&self) -> Result<Report, Failure> {
         let scenario = Scenario::from_files(&self.files)?;
         let mut world = Simulation::with_whims(scenario, self.options.clone(), &self.whims)?;
+        world.events_left = self.most_events;
         let mut record = Record::new(&self.whims);
         record.catch_up(&mut world);
         let mut dead_ends = DeadEnds::default();
@@ -89,6 +97,11 @@ impl Case {
             record.catch_up(&mut world);
             progress::check_disks(&world, &record).map_err(Failure::Disks)?;
             record.check_puts(&world).map_err(Failure::Disks)?;
+            record.check_counted_seals(&world, &self.whims).map_err(Failure::Miscounted)?;
+            let has_verify = |name: &str| {
+                world.audit().producer(name).is_some_and(|(plan, task)| plan.block(task).verify)
+            };
+            record.announcements.check(has_verify).map_err(Failure::Unconfirmed)?;
             let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
             match self.check_the_end(&world, &record, &dead_ends) {
                 Ok(()) if is_last || !is_watched => break,
@@ -166,6 +179,8 @@ fn wait_until_awake(world: &mut Simulation, nodes: &[NodeId]) -> Result<(), Fail
 
 fn run_safely(world: &mut Simulation, until: Millis) -> Result<(), Failure> {
     while world.step(until)? {
+        world.events_left =
+            world.events_left.checked_sub(1).ok_or(Failure::Restless(world.now()))?;
         if !world.audit().violations().is_empty() {
             return Err(Failure::Violations(world.audit().violations().to_vec()));
         }

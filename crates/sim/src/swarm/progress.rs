@@ -365,6 +365,7 @@ fn names<'a>(world: &'a Simulation, nodes: &[NodeId]) -> Vec<&'a str> {
 }
 
 /// Whether the result has reached this node, and only the lack of an equal run keeps it from readers.
+/// It [must not](super::announcements) be announced then.
 fn holds_only_unconfirmed(node: &Node, name: &str, verify: bool) -> bool {
     let view = node.inspect(0);
     let live = Vec::from_iter(view.copies(name).into_iter().filter(|it| !it.refused));

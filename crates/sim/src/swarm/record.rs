@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::fleet::Role;
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NameKey, NodeId};
 use corvid_core::io::Command;
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::pack::Item;
 use corvid_core::time::{Millis, SECOND};
 
+use super::announcements::Announcements;
 use super::pool::Contents;
 use super::progress::{is_kept, lost_data_since};
 use crate::{Simulation, Whim};
@@ -20,6 +21,7 @@ const ANSWER_TIME: Millis = 2 * SECOND;
 #[derive(Default)]
 pub struct Record {
     pub contents: Contents,
+    pub announcements: Announcements,
     /// When each name was last put on each node.
     puts: BTreeMap<(String, NodeId), Millis>,
     /// The names that a planner may have put again, pinned, or had a plan of the pool read.
@@ -34,6 +36,7 @@ impl Record {
                 Command::Put { name, .. } => touched.extend([name.clone()]),
                 Command::Pin { names, keep: true, .. } => touched.extend(names.iter().cloned()),
                 Command::Seal(sealing) => touched.extend([Seal::list_name(&sealing.prefix)]),
+                Command::SealCounted { prefix, .. } => touched.extend([Seal::list_name(prefix)]),
                 Command::Submit(_) => touched.extend(["map/0".to_owned()]),
                 _ => {}
             }
@@ -44,6 +47,7 @@ impl Record {
     pub fn catch_up(&mut self, world: &mut Simulation) {
         for (at, node, evidence) in world.take_evidence() {
             self.contents.observe(&evidence);
+            self.announcements.observe(node, &evidence);
             if let Evidence::Produced { name, .. } = evidence {
                 self.puts.insert((name, node), at);
             }
@@ -66,6 +70,40 @@ impl Record {
             {
                 let maker = &fleet.node(*maker).name;
                 return Err(format!("{name} was put on {maker} at {at} ms, and is on no node"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A counted seal has so many names. A node that has lost none grants just the right count, whoever is away.
+    pub fn check_counted_seals(&self, world: &Simulation, whims: &[Whim]) -> Result<(), String> {
+        let fleet = &world.scenario().fleet;
+        for Whim { during, node, command, .. } in whims {
+            let Command::SealCounted { prefix, count } = command else { continue };
+            let list_on = |id| world.node(id)?.ledger().seal(NameKey::of(prefix))?.names();
+            let mut lists = fleet.ids().filter_map(list_on);
+            if let Some(list) = lists.find(|it| it.len() != *count as usize) {
+                return Err(format!("{prefix} was sealed as {list:?} by a count of {count}"));
+            }
+            let puts = Vec::from_iter(whims.iter().filter_map(|it| match &it.command {
+                Command::Put { name, .. } if name.starts_with(prefix) => {
+                    Some((name, it.during.start))
+                }
+                _ => None,
+            }));
+            let is_there = |&(name, asked): &(&String, Millis)| {
+                self.last_put(name, *node).is_some_and(|answered| answered < during.start)
+                    && !lost_data_since(world, *node, asked)
+            };
+            let (taken, is_sealed) = (puts.len(), list_on(*node).is_some());
+            if puts.iter().all(is_there)
+                && world.is_awake(*node)
+                && is_sealed != (taken == *count as usize)
+            {
+                let outcome = if is_sealed { "granted" } else { "refused" };
+                return Err(format!(
+                    "{prefix} has {taken} names, and a count of {count} was {outcome}"
+                ));
             }
         }
         Ok(())

@@ -36,7 +36,11 @@ pub fn draw(
     twists: Twists,
 ) -> Vec<Whim> {
     let share = dice.pick(&[0.3, 0.6, 0.9]);
-    let mut verbs = Vec::from_iter(Verb::ALL.iter().copied().filter(|_| dice.chance(share)));
+    let is_drawn = |&verb: &Verb| match verb {
+        Verb::SealCounted => twists.counted_seals,
+        _ => dice.chance(share),
+    };
+    let mut verbs = Vec::from_iter(Verb::ALL.iter().copied().filter(is_drawn));
     // Only these can lose data, and only where several of them meet.
     if dice.chance(0.4) {
         verbs.extend([Verb::Release, Verb::Release, Verb::Pin, Verb::Pin]);
@@ -190,6 +194,18 @@ impl Planners<'_> {
             Verb::Seal => {
                 let (empty, partial) = (self.dice.chance(0.5), self.dice.chance(0.5));
                 Command::Seal(Sealing { prefix: pool::SEALED.into(), empty, partial })
+            }
+            Verb::SealCounted => {
+                let prefix = format!("{}counted/{}/", pool::FOLDER, self.whims.len());
+                let puts = self.dice.between(1, 3) as u32;
+                for name in (0..puts).map(|it| format!("{prefix}{it}")) {
+                    let (at, blob) = (self.storm.start..at + SECOND, pool::content(&name, false));
+                    let at = self.dice.moment(&at);
+                    self.push(at, node, put(name, blob, DEFAULT_PRIORITY), None);
+                }
+                submission = None;
+                let count = self.dice.pick(&[puts - 1, puts, puts, puts, puts + 1]);
+                Command::SealCounted { prefix, count }
             }
             Verb::Publish => {
                 let all = self.scenario.contacts.iter().copied();

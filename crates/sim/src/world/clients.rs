@@ -228,7 +228,9 @@ impl World {
                 evidence.extend(request.submission.map(submitted));
             }
             (Ok(Reply::Sealed(names)), _) => {
-                let Command::Seal(Sealing { prefix, .. }) = &request.command else {
+                let (Command::Seal(Sealing { prefix, .. }) | Command::SealCounted { prefix, .. }) =
+                    &request.command
+                else {
                     unreachable!()
                 };
                 let (name, size) = (Seal::list_name(prefix), Seal::list_text(&names).len() as u64);

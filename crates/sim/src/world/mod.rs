@@ -27,6 +27,7 @@ use corvid_core::Node;
 use corvid_core::fleet::Contact;
 use corvid_core::ids::{NodeId, StartId};
 use corvid_core::io::Notice;
+use corvid_core::record::Record;
 use corvid_core::time::Millis;
 use corvid_core::wire::Message;
 use corvid_formats::scenario::{Fault, FaultKind, RawItem, Scenario};
@@ -282,6 +283,13 @@ impl World {
         for id in self.setting.clone().scenario.fleet.ids() {
             if self.node(id).is_some() {
                 self.kill_jobs(id);
+            }
+            let open = self.hosts[id].disk.records().filter_map(|record| match record {
+                Record::OpenItem { item, .. } => Some(item.blob.hash),
+                _ => None,
+            });
+            for hash in Vec::from_iter(open) {
+                self.observe(id, Evidence::HoldsOpen(hash));
             }
         }
     }

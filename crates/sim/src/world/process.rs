@@ -289,6 +289,7 @@ impl World {
             return self.breach(id, "keeps asking to be polled at once, and does nothing".into());
         }
         self.watch_deltas(id, &step);
+        self.watch_repeats(id, &step);
         self.pass_step(id, step);
         self.set_timer(id);
     }
