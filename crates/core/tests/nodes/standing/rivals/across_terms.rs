@@ -143,3 +143,22 @@ fn no_broken_contact_lets_two_of_three_rivals_be_accepted() {
         assert_eq!(accepted_among(&bench, &plans).len(), 1, "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "they wait for it")]
+fn known_issue_a_node_that_was_retired_before_both_plans_holds_neither_up() {
+    let accepted_after = |retirement| {
+        let mut bench = in_a_rollout();
+        bench.command(0, retirement).unwrap();
+        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+        regroup(&mut bench, &[]);
+        let plans = [(0, ""), (1, "2")].map(|(node, it)| bench.submit(node, &file_of(it, &[])));
+        regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+        (0..32).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3]]));
+        bench.restart(4, bench.hosts[4].disk.clone());
+        (0..8).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+        accepted_among(&bench, &plans).len()
+    };
+    assert_eq!(accepted_after(Command::RetireDestroyed(NodeId(5))), 1);
+    assert_eq!(accepted_after(Command::Retire(NodeId(5))), 1, "they wait for it");
+}
