@@ -71,7 +71,9 @@ mod tests {
         let (task, hash) = (TaskId { plan: PlanId([0; 8]), index: 0 }, Hash::of(b"t"));
         let (start, mut seen) = (StartId::default(), Announcements::default());
         let ran = Evidence::Ran(Run { name: "t".into(), began: 0, output: Some(hash) });
-        runners.iter().for_each(|&node| seen.observe(NodeId(node), &ran));
+        for &node in runners {
+            seen.observe(NodeId(node), &ran);
+        }
         seen.observe(start.node, &Evidence::Told(Notice::Delivered { task, hash }));
         let run = RunId { start, attempt: 0 }.of_result(is_unsure);
         let made = Lineage { task, run, inputs: [].into(), provisional: [].into(), runtime: None };
