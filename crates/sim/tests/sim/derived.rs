@@ -57,6 +57,31 @@ fn an_edition_is_on_time_even_without_the_home_and_the_full_map_follows() -> Out
 }
 
 #[test]
+fn the_audit_is_shown_which_revisions_the_maker_of_a_repeat_knew() -> Outcome {
+    let keys = "kind = 'work'\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let table = format!("[[tasks]]\nname = 'table'\n{keys}");
+    let maps = format!(
+        "repeat = {{ every = '2h', last = 3 }}\n[[tasks]]\nname = 'map/{{sol}}'\ninputs = ['table']\n{keys}"
+    );
+    let script = Script::new().silence("3h").rovers(3, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &table).submit("lander-1", &maps).start();
+    world.connect_all(&ALL, FAST);
+    for hour in [1, 2] {
+        world.run_until(hour * HOUR - 10 * MINUTE)?;
+        let mut file = world.scenario().submissions[0].plan.def().clone();
+        file.blocks[0].args.push(hour.to_string());
+        world.revise(HOME, world.plan_id(0).unwrap(), file)?;
+    }
+    world.take_evidence();
+    world.run_until(7 * HOUR)?;
+    let knew_both =
+        |it: &Evidence| matches!(it, Evidence::MadeRepeat { known, .. } if known.len() == 2);
+    assert!(world.take_evidence().iter().any(|it| knew_both(&it.2)));
+    assert_eq!(audited(world).accepted, 5);
+    Ok(())
+}
+
+#[test]
 fn a_revision_is_accepted_beside_the_old_work_that_a_cut_off_rover_finishes() -> Outcome {
     let mut world = basin()?;
     world.run_until(5 * MINUTE)?;

@@ -74,6 +74,20 @@ fn a_put_after_a_release_that_its_node_has_not_heard_of_is_kept() -> Outcome {
 }
 
 #[test]
+fn the_audit_finds_such_a_put_kept_though_every_disk_then_needs_room() -> Outcome {
+    let (mut world, nodes @ [rover, ..]) = drained_and_cut_off(&release("1h", "lander-1", "raw/"))?;
+    world.run_until(2 * HOUR)?;
+    world.put_now(rover, "raw/0", 200 * MB)?;
+    world.connect_all(&nodes, FAST);
+    world.run_for(HOUR)?;
+    world.squeeze(&nodes)?;
+    let copies = holders(&world, "raw/0");
+    audited(world);
+    assert!(copies >= 2);
+    Ok(())
+}
+
+#[test]
 fn data_that_is_put_again_is_not_saved_by_its_released_copies() -> Outcome {
     let (mut world, [rover, ..]) = drained_and_cut_off(&release("1h", "rover-1", "raw/"))?;
     world.run_until(2 * HOUR)?;
