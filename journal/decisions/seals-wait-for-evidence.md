@@ -42,7 +42,11 @@ Any absent node can play that part, and any prefix. No farewell to the landers h
 If the list has survived and names a pack that nobody in reach has, it seems enough to hear the peers to which that was offered. It is not: such a peer may have passed the pack to both keepers, and then gone back to a snapshot.
 That loss is repaired at once, so it is within the promises, and it looks like a restart.
 
-That leaves one case in which the wait is wider than it must be: every peer that was offered the pack has run since without a restart. To use it, the list would need the starts to which each pack was offered. That was not built.
+So the list also has the starts to which each pack was offered before it left. If each is in contact, and has signed a sweep that began after the names were asked for, no node has the pack, and the seal goes on.
+Their tokens alone would not do, since a copy may be taken without one. A sweep that waits for the absent node is begun again for this, at most once for each loss and start.
+
+Sixteen packs share an entry, or the list would grow by 64 bytes with every pack, for good. So an offer of a neighbouring pack also counts, and one by letter or by a later start leaves the wait for all.
+`a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack` failed before. None of this helps a new disk, which has no list.
 
 ## A count ends both the wait and the doubt
 

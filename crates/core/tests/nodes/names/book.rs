@@ -152,6 +152,48 @@ fn a_seal_waits_no_longer_once_every_node_has_shown_that_it_lacks_the_lost_pack(
     assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"]);
 }
 
+/// The rover offers `raw/1` to these nodes, and loses its disk. Node 3 then stays away.
+fn seal_after_offers(to: &[usize], meanwhile: impl FnOnce(&mut Bench)) -> Option<Vec<String>> {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.command(ROVER, Command::Flush).unwrap();
+    for &peer in to {
+        bench.messages_of_a_meeting(ROVER, peer);
+    }
+    meanwhile(&mut bench);
+    replace_disk(&mut bench, Disk::new());
+    bench.link(0, ROVER);
+    bench.link(4, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    for _ in 0..2 {
+        pass(&mut bench, 1);
+        waits(&mut bench);
+    }
+    seal(&mut bench, "raw/").ok()
+}
+
+#[test]
+fn a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack() {
+    assert_eq!(seal_after_offers(&[4], |_| ()).expect("it waits for node 3"), ["raw/2"]);
+    let take = |bench: &mut Bench| assert!(bench.transfer(ROVER, 4));
+    assert_eq!(seal_after_offers(&[4], take).unwrap(), ["raw/1", "raw/2"]);
+    assert_eq!(seal_after_offers(&[3, 4], |_| ()), None);
+}
+
+#[test]
+fn but_for_all_if_one_of_those_may_have_passed_it_on_and_forgotten() {
+    let pass_on_and_forget = |bench: &mut Bench| {
+        let backup = bench.hosts[4].disk.clone();
+        assert!(bench.transfer(ROVER, 4));
+        bench.cut(ROVER, 4);
+        bench.link(4, 1);
+        pass(bench, 1);
+        assert!(bench.hosts[1].node.locate("raw/1").is_some());
+        bench.restart(4, backup);
+    };
+    assert_eq!(seal_after_offers(&[4], pass_on_and_forget), None);
+}
+
 #[test]
 fn a_seal_waits_for_an_absent_node_until_that_is_retired() {
     let mut bench = lose_a_frame(true, false);
