@@ -14,11 +14,17 @@ An earlier fix stays, for fleets in which both are accepted already: the plan wi
 
 **Tests.** `a_new_term_accepts_no_rival_of_what_the_old_one_has` and the two after it, in crates/core/tests/nodes/standing/rivals.rs. All three failed before the fix.
 
-**Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not retired. A witness that restarts begins its two sweeps again. `why` does not name this wait.
+**Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not destroyed. A witness that restarts begins its two sweeps again. `why` does not name this wait.
 
-**What it leaves.** Both nodes that know of an acceptance may be retired before the sweeps, and live. The other plan then wins if it has more known voters, or as many and the greater id.
-`known_issue_so_does_one_that_only_ties` shows it. Counting voters is the attempt: it spared 8 of the 30 scripted histories in which the greatest id gave two accepted plans.
-The nodes that remain cannot tell this from a history in which neither was accepted, as in [K9](k9-split-votes.md), so the only other choice is to accept neither for good.
+**Retired nodes.** Sweeps pass them by. So if both nodes that knew of an acceptance were retired, the other plan won if it had more known voters. Counting voters was the first attempt, and spared 8 of 30 scripted histories.
+A wrong guess was that it takes two retirements. One is enough if the other node is restored from a backup, which is a loss that the promises cover.
+
+The nodes that remain have the same events whichever plan the retired witness carried, so no choice of theirs is safe. Sweeps now rule a plan out only if every retired node is declared destroyed, which makes it the one loss.
+The ended terms' own members can still rule it out. `no_rival_goes_on_if_all_that_know_of_an_acceptance_are_retired` and the test after it try each voter as the second node that knows, and both failed before.
+`or_once_the_absent_one_is_retired` asked for the unsafe step, and now gives `retire --destroyed`.
+
+**Open.** A node that was retired long before the plans began blocks them too. Only a wall clock says which came first. A plan would have to store which retirements its submitter knew, and no node could get the plan before those.
+`known_issue_a_node_that_was_retired_before_both_plans_holds_neither_up` is expected to fail.
 
 **A later hole.** A witness that heard of both plans in one contact took up one before the other, and in that moment voted for it as if it had no rival. Read: it could have counted votes too.
 It now backs no plan while the base has votes for another of the same name that it has yet to take up.

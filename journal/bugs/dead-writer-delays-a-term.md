@@ -14,12 +14,13 @@ Rover-2 was last heard by letter, and then destroyed. Once all others are linked
 
 **A failed attempt.** The pause was capped by the time within which a quorum had been heard. That test passed, but [the two sides of a letter link](rival-terms-by-letter.md) no longer settled.
 
-## Open: a wrong clock has the same effect
+## A wrong clock had the same effect
 
 In seed 3002751057, the node whose turn it was had a wall clock that was a day ahead. Every letter looked a day old, so it left a proposal alone for a sol, and all others waited for it.
 
-`witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock` is expected to fail. It takes 27 hours with one of its six clocks wrong, against 3 to 6 with any other.
+`witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock` was an expected failure. It took 27 hours with one of its six clocks wrong, against 3 to 6 with any other.
 
 **A failed attempt.** The letters' age was left out if the proposer's start had ended, as it had in the seed. The test still failed, so that was not kept.
 
-**Likely fix.** Time a letter's round trip on the node's own clock, and cap the age by that.
+**Fix.** A bulletin already brings back the last reading of the reader's own clock that its writer had heard. The letter is no older than that, whatever either wall clock says, so the age of news is capped by it. That needs no new field.
+It bounds only the news of correspondents. The pause goes by the youngest news of any party, so one is enough.

@@ -16,10 +16,13 @@ Letting the simulated planner ask again only excused the refusal. Both were undo
 and other nodes would run a misdated repeat at once. So while the doubt lasts the node makes each repeat only as it begins, and then gives the next its true date.
 A file can also give the first repeat a mission time, which no clock changes. Refusing a file without one was rejected for the reason above.
 
-**Still open.** If the node restarts before it meets another, it forgets when it took the plan, and the first date stands. `submit` warns of that.
-A record on disk would help only if the clock kept its error over the restart, which a reset one does not. An archive, or a fleet's only other node, goes by its own clock.
+**The third fix.** A node that restarted before it met another forgot when it took the plan. It now stores how long it has run since, and how long its wall clock says that it was off. A clock that keeps its error times a stop rightly.
+One that went back counts the stop as nothing. So does one whose stop would date the plan before the time that was then on the disk. A restored disk drops the record if peers have later repeats.
+
+**What no rule can tell.** If the clock changes during a stop, nothing has timed that stop: no other node knew the start, and the disk and the new reading are the same after a minute as after a sol.
+The repeats are then late by the stop. They are early only if the clock was behind, yet not behind the disk, and was then set forward, which looks just like a long stop. `submit` warns. An archive, or a fleet's only other node, goes by its own clock.
 
 **Test.** `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` and `a_fast_clock_makes_no_repeat_late` in crates/core/tests/nodes/wall_clocks.rs failed before.
-`a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted` is expected to fail.
+`a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted` was the expected failure, and the test after it has stops and corrections.
 
 **Cost.** On a node whose clock is behind its disk, the first repeat waits until the clock is corrected. A node that has only letters hands no repeat out ahead while it is in doubt.

@@ -119,7 +119,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | 2301980115 | An input waits for a link that has ended | The product | Open |
 | 3002750095 | Released data stays on rovers | The check, or a needless move | Open, as 3002900103 is |
 | 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | Open |
-| 3002751057 | No term opens in a calm of 12 hours | The product | [Open](dead-writer-delays-a-term.md#open-a-wrong-clock-has-the-same-effect) |
+| 3002751057 | No term opens in a calm of 12 hours | The product | [Fixed](dead-writer-delays-a-term.md#a-wrong-clock-had-the-same-effect) |
 | 3002751096 | Saved results wait for a term | [A stated limit](#witnesses-restart-faster-than-letters-travel) | Open |
 | 2000750200 | A sound task is given up | [A known issue](#every-confirming-run-is-lost) | Open |
 | 3000750069 | A term is being changed as the calm ends | The case | Unchanged |

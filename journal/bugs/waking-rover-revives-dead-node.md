@@ -26,5 +26,10 @@ Until it has heard a peer's clocks, such a start tells only its own in a session
 **If its wall clock also stood still,** the second witness is the least lag among the clocks of its first news, if those are two or more. Taking the greater of the two estimates was proposed, but a wall clock that jumps would then age all news.
 `so_it_does_if_the_sleepers_wall_clock_stood_still` was the expected failure.
 
-**Open.** If the first peer slept as long, and its wall clock stood still too, the news stays too young. `known_issue_and_if_its_first_peer_slept_as_long` is expected to fail.
-By reading, weighing later messages too does not help: they carry the dead node's own clock back, whose lag is nil, and to leave that out would let one slow letter age all news.
+**If its first peer slept as long,** the first news lags by nothing. To weigh all later messages would let one slow letter age all news. But one clock cannot have lagged on the disk: that of the start which wrote it.
+Whatever a peer's bound on that clock has gained is time that has passed, so it now proves the stop at any moment, with no wall clock. `and_if_its_first_peer_slept_as_long` was the expected failure.
+The cost is that a start keeps its disk's clocks, at 32 bytes each.
+
+**What no rule can tell.** Suppose that no waking node has heard of the sleepers' last starts. In one history they meet the dead node's last start, and then sleep for 60 hours.
+In another all three sleep first, with stopped wall clocks, then meet, and the two restart at once. Every disk and message is the same, and the news is 61 hours old in one and an hour in the other.
+A node takes it for old if all of its first news lags, and otherwise for young. Taking it always for old would start a repair after each slow letter.

@@ -43,7 +43,7 @@ If the pack has left the node, the bytes wait in an open pack that is then delet
 | In 35 orders the repeat went on in a new pack, but the marked one spoke for it once that had left, so it never read `saved` | A marked pack gives way to any other of the name |
 | Later releases left out a renewal whose pack was marked, so the deleted data never read as released | Such a pack counts as unreleased |
 
-The audit does not model renewals. The swarm only checks at its end that each put after the last release is on some node.
+The audit requires that a repeat with no pack of its own keeps a copy on its node, or two elsewhere, until a later release.
 
 **Deleted:** the two messages that asked after an unsaved pack, the set of packs that no peer could have, and the refusal of a third unsaved copy.
 

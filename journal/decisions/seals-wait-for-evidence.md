@@ -60,7 +60,7 @@ What tells the two histories apart is outside the fleet: the instrument knows ho
 | Seal at once, and hold back only the acceptance of gathers | `.sealed` would be bound to a short list, and readers of saved results would get short gathers |
 | Refuse a short count for good once sweeps have passed | The frame may still be on its way from the instrument, which can also put it again |
 
-The tests are in crates/core/tests/nodes/seals/counted.rs. The swarm does not draw counts.
+The tests are in crates/core/tests/nodes/seals/counted.rs. The swarm draws right and wrong counts.
 
 ## What stays open
 
