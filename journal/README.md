@@ -115,6 +115,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Tasks with many inputs, and where a task runs](decisions/wide-tasks-and-placing.md)
 - [Tasks' needs, and pre-emption](decisions/needs-and-preemption.md)
 - [The book of names](decisions/book-of-names.md)
+- [The checks are as strict as those of 0.6.0 again](decisions/checks-as-strict-as-0.6.0.md)
 - [The console](decisions/console.md)
 - [The kernel reports signals](decisions/the-kernel-reports-signals.md)
 - [The machine that a task sees](decisions/a-tasks-machine.md)
