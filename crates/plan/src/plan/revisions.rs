@@ -10,7 +10,7 @@ mod redo;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
@@ -154,6 +154,15 @@ impl<'p> Version<'p> {
         all.iter().filter(move |other| revision.is_some_and(|it| it.replaces(other.task)))
     }
 }
+
+/// The tasks that stand for a plan's, as sorted ranges of each plan.
+type Standing = Result<BTreeMap<PlanId, Vec<Range<u32>>>, Fork>;
+/// All that [`Standing`] follows from: the plan's id, and each version's id with what it replaces.
+type Lineup = (PlanId, Vec<(PlanId, Option<Revision>)>);
+
+/// The last answer of [`Versions::standing`] for a plan, since `status` and `wait` ask again and again.
+#[derive(Debug, Default)]
+pub(super) struct LastStanding(Mutex<Option<Box<(Lineup, Standing)>>>);
 
 /// Some plans, and which of their tasks have been replaced.
 pub struct Versions<'p> {
@@ -303,11 +312,22 @@ impl<'p> Versions<'p> {
     }
 
     /// The [`latest`](Self::latest) task of each of the plan's [names](Self::names_of), as sorted ranges
-    /// of each plan. It looks only at the names that revisions make, since `wait` asks again and again.
-    pub fn standing(&self, first: PlanId) -> Result<BTreeMap<PlanId, Vec<Range<u32>>>, Fork> {
+    /// of each plan.
+    pub fn standing(&self, first: PlanId) -> Standing {
         let Some(original) = self.plan(first) else {
             return Ok(BTreeMap::new());
         };
+        let versions = self.plans.iter().map(|(id, plan)| (*id, plan.def.revision().cloned()));
+        let lineup = (first, versions.collect());
+        let mut last = original.standing.0.lock().unwrap_or_else(PoisonError::into_inner);
+        last.take_if(|it| it.0 != lineup);
+        last.get_or_insert_with(|| Box::new((lineup, self.find_standing(first, original))))
+            .1
+            .clone()
+    }
+
+    /// It looks only at the names that revisions make.
+    fn find_standing(&self, first: PlanId, original: &Plan) -> Standing {
         let all = TaskId::range(first, 0..original.task_count());
         let mut standing = RangeSet::from_iter(self.replaced.gaps(&all));
         let alone = |task: TaskId| TaskId::range(task.plan, task.alone());
