@@ -42,6 +42,8 @@ const PART_BYTES: usize = 1 << 20;
 const MOST_RECIPE_BYTES: usize = 64 << 20;
 /// An archive has no modes, so every file may be run and none written.
 const FILE_MODE: u32 = 0o555;
+const LOCKED: &str =
+    "the node cannot write to its folder `bundles`; give that to the node's user with `chown -R`";
 /// A disk serves them faster together.
 const SYNCS_AT_ONCE: usize = 16;
 
@@ -180,7 +182,7 @@ impl Depot {
     /// Why the bundle cannot be used, if it cannot. One that has changed is left to be unpacked again.
     pub(crate) fn examine(&self, bundle: &str) -> Option<&'static str> {
         let Ok(mark) = fs::read(self.mark(bundle)) else {
-            return Some("its bundle has not all arrived");
+            return Some(if self.is_locked() { LOCKED } else { "its bundle has not all arrived" });
         };
         let is_intact = |folder: &Folder| {
             hash_of(&self.0.join(bundle).join(&folder.path)).is_ok_and(|it| it == folder.hash)

@@ -5,10 +5,10 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::statvfs;
+use rustix::fs::{Access, access, statvfs};
 
-use super::Depot;
 use super::tending::Trouble;
+use super::{Depot, PARTS};
 use crate::handle::Handle;
 
 /// What a bundle has yet to take.
@@ -24,6 +24,12 @@ impl Depot {
     /// The depot's folder is made with its first part.
     fn nearest_folder(&self) -> &Path {
         self.0.ancestors().find(|it| it.exists()).unwrap_or(&self.0)
+    }
+
+    /// As after `cp -a` or `rsync -a` by root, which give its folders to another user.
+    pub(super) fn is_locked(&self) -> bool {
+        let is_locked = |it| access(it, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS);
+        is_locked(&self.0) || is_locked(&self.0.join(PARTS))
     }
 
     /// As far as the recipe tells, if that is here.

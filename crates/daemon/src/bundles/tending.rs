@@ -14,7 +14,7 @@ use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::{HOUR, Millis};
 
 use super::room::Need;
-use super::{Depot, PARTS};
+use super::{Depot, LOCKED, PARTS};
 use crate::charter::Charter;
 use crate::handle::{Handle, Stopped, on_disk};
 use crate::putting::Put;
@@ -55,6 +55,7 @@ pub struct Tending {
     /// The bundles for which there was no room at the last look.
     too_large: BTreeSet<String>,
     has_begun: bool,
+    has_told_of_lock: bool,
 }
 
 fn dataset(part: &str) -> String {
@@ -192,6 +193,13 @@ impl Tending {
         bundle: &str,
     ) -> Result<(), Trouble> {
         self.used.insert(bundle.into());
+        // The parts that are here still go to the neighbours.
+        if !depot.mark(bundle).exists() && depot.is_locked() {
+            if !std::mem::replace(&mut self.has_told_of_lock, true) {
+                tracing::error!(folder = %depot.0.display(), "{LOCKED}");
+            }
+            return Ok(());
+        }
         let lacking =
             Vec::from_iter(self.parts[bundle].difference(&self.sound).take(MOST_ASKED).cloned());
         let has_slots = handle.fleet().node(handle.me()).slots > 0;
