@@ -48,3 +48,8 @@ With 50,000 it has 45 to 48 MB. So 200,000 would take 70 to 77 MB and about 0.6 
 registers of names on disk, which [filing](filing.md#options) weighed.
 
 These are starts after the one that filed the plans. That one, with 30,000 plans still to file, took 6 to 16 s and about 215 MB before these changes, and was not measured after them.
+
+## `usage` and filtered `ls`
+
+These cost the whole store too, and no change to the search can level them. Sizes, times and attributes are only in the manifests, so `Catalog` reads that of every stowed pack under the prefix.
+They need totals by folder and an index by time and attribute, written in the commit that stows a pack and checked like the rest. That was read from the code, and not built.
