@@ -124,6 +124,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The paths that a task is given](decisions/the-outputs-name.md)
 - [The simulator and the swarm](decisions/swarm.md)
 - [The state machine is four crates](decisions/four-crates.md)
+- [The status of a revised plan](decisions/status-of-a-revised-plan.md)
 - [The swarm draws every command, and judges deletions from its own record](decisions/swarm-sees-deletions.md)
 - [Three carriers, and the emulator's datagrams](decisions/letters-carriers.md)
 - [Tiny tasks](decisions/tiny-tasks.md)
@@ -244,6 +245,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A bad inode of the log stopped every start](bugs/bad-log-inode-stops-node.md)
 - [A bad sector under `FORMAT` or `commits` stopped a node](bugs/bad-sector-under-format-stops-node.md)
 - [A bad sector under a last copy blocked its task and a repeated put for good](bugs/bad-sector-blocks-rerun-and-put.md)
+- [A bundle that root copied with its owner](bugs/bundle-copied-with-its-owner.md)
 - [A bundle turned off the vouch for a kind's installed files](bugs/bundle-skips-vouching.md)
 - [A bundle's files seem to lie on another device than its folders](bugs/bundle-files-on-another-device.md)
 - [A bundle's new version waits for a vouch that the node does not ask for](bugs/bundle-waits-for-unasked-vouch.md)
