@@ -21,7 +21,7 @@ A script that does just that to the same files took 1.1 to 1.3 s, against 17.2 t
 
 ## Checking the files for each run
 
-Each run compared the times of every file, before and after. Only the last option was built.
+Each run compared the times of every file, before and after. Only the last option was built. It was deleted once [every result waited for a hash](#rot), whose walk serves all the runs that share it.
 
 | Option | Verdict |
 | --- | --- |
@@ -62,15 +62,24 @@ Wrong results were then accepted until the node restarted, since a hash counted 
 
 | Option | Verdict |
 | --- | --- |
-| Hash after every run | No window, but a tiny task pays for the whole bundle. **Chosen up to 4 MB,** with 16 kB more for each file. That covers scripts and their tables, for a few milliseconds a run at most |
+| Hash after every run | No window, but a tiny task pays for the whole bundle. It was first chosen up to 4 MB, with 16 kB more for each file. That covers scripts and their tables, for a few milliseconds a run at most |
 | Hold each result until the next hash | No window, and no more hashing. But at most 64 outputs may wait, so a hash of 1 s allows 64 results in 100 s, and makes each up to 100 s late (reckoned, not built) |
 | Hash with the store's scrub | Up to 7 sols of wrong results |
 | Hash only the files that a run opened | A shorter window, but the recipe has one hash for each folder, and none for a file |
-| **A hash counts for 100 times as long as it took** | About 1% of a thread for each busy kind, and nothing for an idle one |
+| A hash counts for 100 times as long as it took | About 1% of a thread for each busy kind, and nothing for an idle one |
 
-Larger programs get the last. Both costs are reckoned, not measured. The line is drawn by size and not by time, so that it does not move with the load. A run that ends after the hash has expired waits for a new one, so every run that is longer than the window is checked.
-A failed run waits too, or rot would use up a task's attempts. The window is an hour at most, since a node can be paused while it hashes.
-The times are compared after the hash: otherwise a run could read rot, and then pass on the files that another run's find had restored.
+Larger programs first got the last, which left a window of up to an hour. **Now a result counts only after a hash that began after its run ended,** at any size, and all that wait share one.
 
-Results that were accepted within the window stay. The hash reads through the page cache, as runs do, so rot under a cached page is found only once that page is read from the disk again.
-The same window now bounds a change through a hard link to a file that no run opens.
+What was reckoned against that has two answers. A run whose hash takes over 20 ms gives up its slot while it waits. And such hashes begin ten times as far apart as they take, and 10 s at most, unless 32 results wait. Three may come in a burst, so a short chain of tasks does not wait.
+So a busy kind costs a tenth of a thread for a hash of up to 1 s, where it cost a hundredth. Tiny tasks are bound to 64 results a hash.
+
+| A real node of 2 slots, 100 MB in 3,000 files, test builds, one run each on a busy machine | Before | After |
+| --- | --: | --: |
+| Wrong results of 10, after rot through a dirty mapping | 10 | 0 |
+| 300 tiny tasks | 4.5 s | 10.6 s |
+| The node's processor time for those | 1.1 s | 5.2 s |
+
+To hash only the files that a run opened would cost less. But the hash's own openings cannot be told from a task's, so with runs that overlap the set never shrinks.
+
+A failed run waits too, or rot would use up a task's attempts. The files' times are taken with the hash: otherwise a run could read rot, and then pass on the files that another run's find had restored.
+The hash reads through the page cache, as runs do, so rot under a cached page is found only once that page is read from the disk again.

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use corvid_core::ids::{JobId, PackId};
 use corvid_core::io::screen::Question;
@@ -326,13 +326,16 @@ async fn run(
     tokio::task::yield_now().await;
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
     let leaves_bytes = has_ended || kind.keeps_checkpoints();
+    let (ended, is_slow) = (Instant::now(), programs.is_slow_to_hash(&job.kind));
+    let place = if is_slow && has_ended { Some(handle.vacate_slot(job).await) } else { None };
     let judge = move |guard: &Guard, name: &str| {
         // This comes first, so that the next check notices a program that was restored meanwhile.
         let has_rotted = has_rotted || leaves_bytes && guard.has_rotted(name);
         // A shell reads its script as it goes, and any program can be swapped just before it starts.
-        !guard.is_unchanged(name, baseline) || has_rotted
+        !guard.is_unchanged(name, baseline, ended) || has_rotted
     };
     let has_changed = guarded.ask(judge).await?;
+    drop(place);
     if has_changed {
         let files = corvid_runner::checkpoint_files(&handle.settings().work_folder());
         for (path, _) in files.into_iter().filter(|it| it.1 == job.task) {

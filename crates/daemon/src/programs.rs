@@ -19,8 +19,7 @@ use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{Access, access};
 use rustix::io::ioctl_fionread;
 
-use crate::bundles::entries;
-use crate::bundles::lookout::{Lookout, Turn, digest_of_all};
+use crate::bundles::lookout::digest_of_all;
 use crate::charter::Charter;
 use crate::vouches::{Signed, Vouches};
 
@@ -29,14 +28,15 @@ const VIEWS: [&str; 6] =
     ["/dev/null", "/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
 /// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
 const MOST_SPOILT_RUNS: u32 = 3;
-/// Rot leaves a file's identity alone, so a hash counts only for this many times as long as it took.
-const HASH_LIFE_FACTOR: u32 = 100;
-/// A program up to this size is hashed after every run, so no rot in it goes unseen.
-const SMALL_BYTES: u64 = 4_000_000;
-/// To open a file takes about as long as to hash this much.
-const FILE_BYTES: u64 = 16_000;
-/// A node may have been paused while it hashed.
-const LONGEST_HASH_LIFE: Duration = Duration::from_secs(3600);
+/// A hash that takes longer is worth sharing among the runs that end meanwhile.
+const SLOW_HASH: Duration = Duration::from_millis(20);
+/// Such hashes begin this many times as far apart as they take, after a burst of so many.
+const HASH_SPACING: u32 = 10;
+const HASH_BURST: u32 = 3;
+/// A node that stops loses the results that wait.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// With more waiting, the slots would soon stand still.
+const HASH_CROWD: usize = 32;
 
 /// As a charter gives it.
 pub fn hash(path: &Path) -> Option<String> {
@@ -114,13 +114,14 @@ pub struct Baseline {
     pub bundle: Option<Bundle>,
     /// Has an event once a file was written to or moved.
     writes: Option<OwnedFd>,
-    turn: Turn,
 }
 
 /// A program's files, when their bytes were last found to be right.
 struct Verified {
     identities: Identities,
-    expires: Instant,
+    /// Before the identities were taken, if that is known.
+    began: Option<Instant>,
+    took: Duration,
 }
 
 /// Judges the programs of one start, and notices one that is replaced under the running node, as
@@ -134,20 +135,19 @@ pub struct Guard {
     /// Why each kind that this start leaves to other nodes cannot run here.
     absences: Mutex<BTreeMap<String, String>>,
     verified: Mutex<BTreeMap<String, Verified>>,
-    /// Each is held while its kind's hash is renewed, so that runs which end together share one.
-    renewing: Mutex<BTreeMap<String, Arc<Mutex<()>>>>,
+    /// Each is held while its kind is hashed, and has the time until which hashes have used their share.
+    renewing: Mutex<BTreeMap<String, Arc<Mutex<Option<Instant>>>>>,
     /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
     /// Only a watch can tell that from a write, and watches are too scarce for every run.
     restless: Mutex<BTreeSet<String>>,
     /// For each task, how many runs in a row its program has changed under.
     spoilt: Mutex<BTreeMap<String, u32>>,
     refused: AtomicBool,
-    lookout: Lookout,
 }
 
 impl Guard {
     pub fn new(charter: Arc<Charter>, vouches: Vouches, readable: &[PathBuf]) -> Self {
-        let (absences, verified, restless, spoilt, refused, lookout) = Default::default();
+        let (absences, verified, restless, spoilt, refused) = Default::default();
         let (renewing, readable) = (Mutex::default(), readable.to_vec());
         Self {
             charter,
@@ -160,7 +160,6 @@ impl Guard {
             restless,
             spoilt,
             refused,
-            lookout,
         }
     }
 
@@ -255,48 +254,61 @@ impl Guard {
         if self.verified.lock().get(name).is_some_and(|it| it.identities == *identities) {
             return None;
         }
-        self.verify(name, kind, identities.clone())
+        self.verify(name, kind, None, identities.clone())
     }
 
     /// Hashes the program, and remembers the verdict. The identities must be from before the call.
-    fn verify(&self, name: &str, kind: &Kind, identities: Identities) -> Option<String> {
-        let began = Instant::now();
+    fn verify(
+        &self,
+        name: &str,
+        kind: &Kind,
+        began: Option<Instant>,
+        identities: Identities,
+    ) -> Option<String> {
+        let hashing = Instant::now();
         let flaw = self.flaw(name, kind);
-        let life = (began.elapsed() * HASH_LIFE_FACTOR).min(LONGEST_HASH_LIFE);
-        let is_small = (1..=SMALL_BYTES).contains(&self.hashed_bytes(name, kind));
-        let expires = if is_small { began } else { began + life };
+        let verified = Verified { identities, began, took: hashing.elapsed() };
         match flaw {
-            None => self.verified.lock().insert(name.to_owned(), Verified { identities, expires }),
+            None => self.verified.lock().insert(name.to_owned(), verified),
             Some(_) => self.verified.lock().remove(name),
         };
         flaw
     }
 
-    fn hashed_bytes(&self, name: &str, kind: &Kind) -> u64 {
-        let Signed { program, bundle } = Signed::of(&self.charter, name);
-        let own = self.vouched_paths(name, kind).into_iter().chain(path(kind).filter(|_| program));
-        let bundled = bundle.and_then(|it| entries(&it).ok()).into_iter().flatten().map(|it| it.1);
-        let files = own.filter_map(|it| it.metadata().ok()).chain(bundled);
-        files.filter(|it| it.is_file()).map(|it| it.len() + FILE_BYTES).sum()
+    /// Whether [`Self::has_rotted`] takes so long that the run should first give up its slot.
+    pub fn is_slow_to_hash(&self, name: &str) -> bool {
+        self.verified.lock().get(name).is_some_and(|it| it.took > SLOW_HASH)
     }
 
-    fn is_hash_due(&self, name: &str, at: Instant) -> bool {
-        self.charter.fleet.kinds.get(name).is_some_and(|kind| kind.command.is_some())
-            && self.verified.lock().get(name).is_none_or(|it| it.expires <= at)
-    }
-
-    /// Hashes the program again if that is due, which may take long.
+    /// Rot leaves a file's identity alone. So this waits for a hash that begins after the call, which all who wait share.
     pub fn has_rotted(&self, name: &str) -> bool {
-        // Runs that end together share a hash that began after they all had.
-        let asked = Instant::now();
-        self.is_hash_due(name, asked) && {
-            let turn = self.renewing.lock().entry(name.to_owned()).or_default().clone();
-            let _turn = turn.lock();
-            self.is_hash_due(name, asked)
-                && self
-                    .verify(name, &self.charter.fleet.kinds[name], self.identities(name))
-                    .is_some()
+        let (asked, signed) = (Instant::now(), Signed::of(&self.charter, name));
+        let has_hash = |it: &&Kind| {
+            signed.program || signed.bundle.is_some() || !signed.installed_paths(it).is_empty()
+        };
+        let kind = self.charter.fleet.kinds.get(name).filter(|it| it.command.is_some());
+        let Some(kind) = kind.filter(has_hash) else { return false };
+        let turn = self.renewing.lock().entry(name.to_owned()).or_default().clone();
+        let mut spent_until = turn.lock();
+        let last = self.verified.lock().get(name).map(|it| (it.began, it.took));
+        if last.is_some_and(|(began, _)| began > Some(asked)) {
+            return false;
         }
+        if let Some((_, took)) = last.filter(|it| it.1 > SLOW_HASH) {
+            let gap = (took * HASH_SPACING).min(LONGEST_PAUSE);
+            let is_early = |until: Instant| until > Instant::now() + gap * HASH_BURST;
+            while spent_until.is_some_and(is_early)
+                && Arc::strong_count(&turn) <= HASH_CROWD
+                && asked.elapsed() < gap
+            {
+                std::thread::sleep(SLOW_HASH);
+            }
+            let now = Instant::now();
+            *spent_until =
+                Some(spent_until.unwrap_or(now).clamp(now, now + gap * HASH_BURST) + gap);
+        }
+        self.verify(name, kind, Some(Instant::now()), self.identities_by(name, digest_of_all))
+            .is_some()
     }
 
     fn flaw(&self, name: &str, kind: &Kind) -> Option<String> {
@@ -368,14 +380,24 @@ impl Guard {
     pub fn baseline(&self, name: &str) -> Baseline {
         let is_restless = self.restless.lock().contains(name);
         let writes = is_restless.then(|| self.watch_writes(name)).flatten();
-        let (mut turn, mut bundle) = (Turn::default(), None);
-        let identity = self.identities_by(name, |folder| {
-            let digest;
-            (digest, turn) = self.lookout.before(folder);
-            bundle = digest.map(|state| Bundle { folder: folder.to_owned(), state });
-            digest
-        });
-        Baseline { identity, bundle, writes, turn }
+        let (mut bundle, known) =
+            (None, self.identities_since(name, Instant::now().checked_sub(LONGEST_PAUSE)));
+        let mut take = |digest: &dyn Fn(&Path) -> Option<u64>| {
+            self.identities_by(name, |folder| {
+                bundle = digest(folder).map(|state| Bundle { folder: folder.to_owned(), state });
+                bundle.as_ref().map(|it| it.state)
+            })
+        };
+        // A recent digest spares the walk. If it is out of date, the run only does not count.
+        let recent = |_: &Path| Some(known.as_ref()?.get(self.files(name).len())?.as_ref()?.size);
+        let identity =
+            known.as_ref().map(|_| take(&recent)).filter(|it| Some(it) == known.as_ref());
+        let identity = identity.unwrap_or_else(|| take(&digest_of_all));
+        Baseline { identity, bundle, writes }
+    }
+
+    fn identities_since(&self, name: &str, time: Option<Instant>) -> Option<Identities> {
+        self.verified.lock().get(name).filter(|it| it.began > time).map(|it| it.identities.clone())
     }
 
     fn watch_writes(&self, name: &str) -> Option<OwnedFd> {
@@ -386,9 +408,10 @@ impl Guard {
         Some(writes)
     }
 
-    /// Whether the program is known to have had the same bytes ever since the baseline.
-    pub fn is_unchanged(&self, name: &str, since: Baseline) -> bool {
-        let now = self.identities_by(name, |bundle| self.lookout.after(bundle, since.turn));
+    /// Whether the program is known to have had the same bytes from the baseline until its run ended.
+    pub fn is_unchanged(&self, name: &str, since: Baseline, ended: Instant) -> bool {
+        let now = self.identities_since(name, Some(ended));
+        let now = now.unwrap_or_else(|| self.identities_by(name, digest_of_all));
         if now == since.identity {
             return self.vouch_stands(name);
         }
@@ -447,13 +470,13 @@ mod tests {
     use crate::charter::tests::fleet_text;
 
     #[test]
-    fn rot_in_a_small_program_is_found_after_every_run() {
+    fn rot_in_a_large_program_is_found_after_every_run() {
         let dir = tempfile::tempdir().unwrap();
         let (program, text) =
             (dir.path().join("p"), fleet_text(&["a"], "[kind.k]\ncommand=['./p']"));
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
-        let mut bytes = vec![1; 1 << 20];
+        let mut bytes = vec![1; 40 << 20];
         charter.clauses.programs.insert("k".into(), blake3::hash(&bytes).to_string());
         let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
         fs::write(&program, &bytes).unwrap();
@@ -463,22 +486,21 @@ mod tests {
         assert!(guard.has_rotted("k"));
     }
 
-    /// Its first case, with the life that only a large program's hash gets, passes for as long as rot can go unseen.
     #[test]
-    fn known_issue_rot_in_a_large_program_is_found_only_once_its_hash_has_expired() {
+    fn a_run_shares_only_a_hash_that_began_after_it_ended() {
         let dir = tempfile::tempdir().unwrap();
         let text = fleet_text(&["a"], "[kind.k]\ncommand=['./p']");
         let mut charter =
             Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
         charter.clauses.programs.insert("k".into(), blake3::hash(b"one").to_string());
         let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
-        fs::write(dir.path().join("p"), "one").unwrap();
-        assert!(!guard.has_rotted("k"));
-
         fs::write(dir.path().join("p"), "rot").unwrap();
-        for (life, is_found) in [(LONGEST_HASH_LIFE, false), (Duration::ZERO, true)] {
-            let (identities, expires) = (guard.identities("k"), Instant::now() + life);
-            guard.verified.lock().insert("k".into(), Verified { identities, expires });
+        for (ahead, is_found) in [(Duration::from_secs(3600), false), (Duration::ZERO, true)] {
+            let (identities, began) = (guard.identities("k"), Some(Instant::now() + ahead));
+            guard
+                .verified
+                .lock()
+                .insert("k".into(), Verified { identities, began, took: LONGEST_PAUSE });
             for _ in ["the run that finds it", "one that ends later"] {
                 assert_eq!(guard.has_rotted("k"), is_found);
             }
@@ -526,7 +548,7 @@ mod tests {
                     fs::write(&program, text).unwrap();
                 }
             }
-            assert!(!guard.is_unchanged("k", baseline));
+            assert!(!guard.is_unchanged("k", baseline, Instant::now()));
         }
     }
 }
