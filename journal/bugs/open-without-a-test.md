@@ -2,9 +2,6 @@
 
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
-- **A stray comma before `notes`.** `--bands red,green` is refused only if the rest looks like an argument or a name. A bare word has the same bytes as a row with that note.
-- **A writer that pauses unseen.** `put` asks the kernel who has a file open, and otherwise waits until the file has been quiet for some seconds. An ordinary user may not ask about another's file.
-  A longer pause was reproduced as `nobody`.
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **A losing twin's task stays `saved`** where it should be cancelled, in 3 of 10 runs of `tests/bugs/repeat-made-twice`, and in 2 of 5 at 0.6.0. The cause was not sought.
@@ -13,7 +10,7 @@ These are costs and gaps in the checks:
 
 - The audit does not model [renewed puts](../decisions/renewing-a-put.md). Scripted tests and the swarm's last check guard them. A tester found two losses there, both fixed, so the audit should learn them.
 - The audit does not check that a repeat's substitute is the latest revision, and the swarm draws no counted seals.
-- With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes 1.2 s of CPU, where 0.6.0 took 0.45 s.
+- With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - Swarm seed 2301781005 gave no verdict in 600 s. It was not traced, or tried on 0.6.0.
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.

@@ -23,12 +23,26 @@ All but the last were argued.
 | Grant a new folder, and rename it to the name that is asked for | Other slots would see the name and be refused it. A lock against that would idle the machine. |
 | **Answer the calls from a private folder** | Nothing shows outside the run, and a call that cannot be answered ends it. It adds about 250 lines. |
 
-Only a run that has asked pays, with one more start and a held call for each path. On real nodes, eleven scripts ran six times each, with `sort -T`, `tar`, `gzip`, `sed -i`, SQLite and Java.
+At first only a run that had written there paid, with one more start and a held call for each path. On real nodes, eleven scripts ran six times each, with `sort -T`, `tar`, `gzip`, `sed -i`, SQLite and Java.
 None gave a wrong result. Ten gave all six, and Java had given four when its 10 seconds were up.
 
 A second model then compared 42 scripts with their runs in namespaces, and two gave other bytes. A root warden made the calls with its capabilities, so a script overwrote its own
 read-only file. And `rmdir d/.` removed the folder. The warden now sets its capabilities aside for each call, and keeps the dot. Ten gave no result, among them `cd` into a
 subfolder, `cp -a`, `tar x`, `ls -l` and Python's `shutil.move`.
+
+## From the first try
+
+Until a run wrote there, it saw the names in the machine's folder. A script that found its file from a run by hand skipped making it, and was refused the reading unseen.
+So now every path is held up from the first try, and one rule serves reads, writes and semaphores. A try that is interrupted and has asked for nothing there, or only for semaphores, is made again with fewer calls held up.
+
+I had argued that most scripts would then be interrupted. That was wrong: five scripts with pipelines, globs and Python took 1.00 to 1.05 starts for each of 55 to 180 runs, on a machine with a load of 70 on 32 cores.
+What a held call costs on an idle machine was not measured.
+
+Times and owners are now passed on, and extended attributes are not supported, as on some file systems. That lets `cp -a`, `tar x`, `ls -l` and `shutil.move` through.
+No process can change another's folder. So for a `cd`, the warden makes an empty *porch* of that name in the real folder, and lets the call through. Relative paths then lead to the stand-in as absolute ones do.
+Runs can share a porch, since none sees what is in it, and the last to leave removes it. One that a crash leaves stays empty.
+
+A simpler rule was sought again, and none was found. To lend a run the real folder under a lock needs the same table of calls, since Landlock cannot grant only new entries. A leftover would then stop its kind for good.
 
 The first `execve` would wait for a warden that waits for it. So it carries a mark in an unused argument, which the filter lets pass.
 
@@ -40,8 +54,8 @@ A traced try that serves only as a survey could let the others run. It would bri
 
 ## What is left
 
-- Until a run writes there, it sees the names in the machine's folder. A script that finds its file from a run by hand skips making it, and is then refused the reading unseen.
-  To hold up every reading of every run would show that, but most scripts would then be interrupted, and their next try holds up none.
+- Without a listener too, a program that finds a file in the machine's folder is refused the reading unseen. Every program reads files, so none could run if that ended it.
+- A run gives no result if it starts a program from there, makes a symbolic link, pipe or socket there, renames a folder that it has entered, or has a 32-bit step.
 - A 32-bit program's own writes there are refused unseen.
 - A run whose held calls are interrupted in five tries in a row gives no result.
 - A program that walks the top folder of its inputs, hidden entries too, finds the stand-ins there.

@@ -63,7 +63,9 @@ So the first such try of a program on a warden starts again. A program that sets
 - One run no longer catches a flipped bit or a passing read error by chance. Spot checks would.
 - A limit that is lowered and raised again between two checks goes unseen, as does a debugger that ignores `SIGCHLD`.
 - If every try is disturbed, only the node's log names the signal. `logs` says that the node could not carry the run out.
-- Without a sentry nothing sees a step's short pause, which the tracer often did. So there a kind with `checks_writes` is sure only if it is one process or `suspendable`,
-  and a task's own `SIGSTOP` passes for a pause. Neither can be eased safely (argued). A stop cuts a blocked write short without an error, so checking errors does not cover it.
-  To take a stop for a mere doubt would let `cpulimit` cut both runs alike. To hold up the task's `kill` would show its own stops, but not an outsider's between them, and a signal could fail that call.
+- Without a sentry nothing sees a step's short pause, which the tracer often did. So there a kind with `checks_writes` is sure only if it is one process or `suspendable`.
+  A stop cuts a blocked write short without an error, so checking errors does not cover it. And only a parent or a tracer is told of a stop or a kill, unless the node has rights: the process connector tells of no stop,
+  and of ends only in the machine's first namespaces (from memory). So the same kill in both runs also goes unseen.
+- A task's own `SIGSTOP` passed for a pause there. Now a try with a stopped step starts again with its stopping signals held up, and only the steps that it stopped itself may stand still.
+  An outsider's pause of such a step goes unseen. To take any stop for a mere doubt would let `cpulimit` cut both runs alike.
 - The runner did not shrink. The sentry is 545 lines where the tracer was about 510, and the count of held calls and the rule for `/tmp` add more than they replace.

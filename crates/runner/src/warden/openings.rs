@@ -40,6 +40,9 @@ const CALLS: &[Call] = &[
 /// Folders that show each process its own descriptors.
 const OWN_DESCRIPTORS: [&str; 2] = ["/proc/self/fd", "/proc/thread-self/fd"];
 
+/// The calls that send a signal, and the argument that is its number.
+const SENDING: [(i64, u8); 3] =
+    [(libc::SYS_kill, 1), (libc::SYS_tgkill, 2), (libc::SYS_pidfd_send_signal, 1)];
 const FORKS: &[i64] = &[
     libc::SYS_clone,
     libc::SYS_clone3,
@@ -63,6 +66,9 @@ pub struct Held {
     /// Of `paths`, only those that may be for a semaphore.
     pub semaphores: bool,
     pub connections: bool,
+    pub listings: bool,
+    /// Those that send a signal which stops a process.
+    pub stops: bool,
     /// Every opening, to learn which are refused.
     pub inquiry: bool,
     /// All that take a path, which the warden serves if it leads into a closed folder.
@@ -117,6 +123,11 @@ fn rules(held: Held) -> Result<Rules, Failure> {
         semaphores::NAMING_CALLS.iter().filter(|_| held.semaphores).map(|&it| (it, Vec::new())),
     );
     rules.extend(held.connections.then(|| (libc::SYS_connect, Vec::new())));
+    rules.extend(held.listings.then(|| (libc::SYS_getdents64, Vec::new())));
+    for (call, at) in SENDING.into_iter().filter(|_| held.stops) {
+        let stops = [libc::SIGSTOP, libc::SIGTSTP].map(|it| has_flags(at, &(-1, it)));
+        rules.insert(call, stops.into_iter().collect::<Result<_, _>>()?);
+    }
     for call in stand_ins::calls(false).filter(|_| held.paths) {
         rules.insert(call, vec![calls::all_of([(5, SeccompCmpOp::Ne, sys::UNHELD)])?]);
     }
@@ -166,6 +177,14 @@ pub fn answer(
     }
     if stand_ins::is_narrow(&call) {
         return Ok(sys::continue_call(listener, call.id)?);
+    }
+    if number == libc::SYS_getdents64 {
+        return Ok(places.joins().list(listener, &call)?);
+    }
+    if SENDING.iter().any(|it| it.0 == number) {
+        // A descriptor can stand for any.
+        let has_id = number != libc::SYS_pidfd_send_signal;
+        places.stopped.insert(if has_id { argument(0) as i32 } else { 0 });
     }
     if number == libc::SYS_fallocate {
         if argument(1) as i32 & FREEING == 0 {

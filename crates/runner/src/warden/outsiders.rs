@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Pid;
 
 use super::family::{self, Process, Stat};
+use super::places::Places;
 use super::sentry::Sentry;
 use super::{Fault, inherited, sys};
 use crate::Doubt;
@@ -38,7 +39,12 @@ impl<'a> Outsiders<'a> {
     }
 
     /// Call it before the first process is reaped.
-    pub fn check(&mut self, family: &[Process], leader: Pid) -> Result<(), Fault> {
+    pub fn check(
+        &mut self,
+        family: &[Process],
+        leader: Pid,
+        places: &mut Places,
+    ) -> Result<(), Fault> {
         if let Ok(sentry) = self.sentry {
             if let Some(number) = sentry.signal(self.order.suspendable)? {
                 let cause = format!("something outside the task sent it signal {number}");
@@ -61,13 +67,12 @@ impl<'a> Outsiders<'a> {
             return Ok(());
         }
         self.had_steps |= family.len() > 1 || Stat::of(leader).is_none_or(|it| it.has_reaped);
-        if family::has_stopped(leader)
-            || sys::take_stopped_child() == Some(leader)
-            || family.iter().any(|step| Stat::of(step.pid).is_some_and(|it| it.is_stopped))
-        {
-            return Err(io::Error::other(PAUSED).into());
+        if family::has_stopped(leader) || sys::take_stopped_child() == Some(leader) {
+            places.note_stop(leader)?;
         }
-        Ok(())
+        let mut stopped =
+            family.iter().filter(|it| Stat::of(it.pid).is_some_and(|it| it.is_stopped));
+        stopped.try_for_each(|step| places.note_stop(step.pid))
     }
 
     /// Why the try so far can have been disturbed although it passed its checks.

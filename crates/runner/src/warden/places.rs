@@ -3,16 +3,19 @@
 //! A write that one of them refuses would be refused in a second run too, so it must be seen. That takes
 //! holding up calls, which a signal can then interrupt. If one has, the try serves only as a [`Survey`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
+use rustix::process::Pid;
 
 use super::Fault;
 use super::family::Process;
+use super::joins::Joins;
 use super::openings::Held;
+use super::outsiders::PAUSED;
 use super::refusals::Refusals;
 use super::room::{Counter, Room};
 use super::sandbox::Granted;
@@ -32,6 +35,8 @@ pub struct Survey {
     was_interrupted: bool,
     is_over: bool,
     need: Need,
+    has_stopped_step: bool,
+    pub joins: Joins,
     /// Whether every opening is to be held up, so that `refusals` has all.
     pub inquires: bool,
     pub refusals: Refusals,
@@ -59,6 +64,8 @@ pub struct Places<'a> {
     is_unconfined: bool,
     held: Held,
     is_unheard: bool,
+    /// The processes that the task has told to stop, as `kill` takes them.
+    pub stopped: BTreeSet<i32>,
 }
 
 impl<'a> Places<'a> {
@@ -86,13 +93,23 @@ impl<'a> Places<'a> {
         held.semaphores = !held.paths && survey.need == Need::Semaphores;
         held.openings = is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
+        (held.listings, held.stops) = (survey.joins.is_hidden(), survey.has_stopped_step);
         held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
         held.connections =
             held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
         for (&disk, (folder, counter, most)) in &survey.disks {
             rooms.insert(disk, (Room::measure(folder, *counter), *most));
         }
-        Ok(Self { survey, granted, stand_ins, rooms, is_unconfined, held, is_unheard: false })
+        Ok(Self {
+            survey,
+            granted,
+            stand_ins,
+            rooms,
+            is_unconfined,
+            held,
+            is_unheard: false,
+            stopped: BTreeSet::new(),
+        })
     }
 
     /// The calls of which it must be told.
@@ -130,7 +147,23 @@ impl<'a> Places<'a> {
         }
         let can_hold_fewer = self.held.paths || self.held.openings || self.held.inquiry;
         self.survey.was_interrupted |= can_hold_fewer;
-        Ok(!can_hold_fewer)
+        self.survey.joins.is_interrupted = self.held.listings;
+        Ok(!can_hold_fewer && !self.held.listings)
+    }
+
+    pub fn joins(&mut self) -> &mut Joins {
+        &mut self.survey.joins
+    }
+
+    /// This process has stopped, and no sentry tells for whom. A try that holds up the task's own stops does.
+    pub fn note_stop(&mut self, process: Pid) -> Result<(), Fault> {
+        if self.stopped.iter().any(|&it| it <= 0 || it == process.as_raw_pid()) {
+            Ok(())
+        } else if std::mem::replace(&mut self.survey.has_stopped_step, true) {
+            Err(io::Error::other(PAUSED).into())
+        } else {
+            Err(Fault::Disturbed(PAUSED.into()))
+        }
     }
 
     pub fn note_opening(&mut self, path: &Path, flags: i32) {

@@ -330,7 +330,7 @@ impl Watch<'_, '_> {
         if machine::is_near(self.warden.most_threads, &self.order.machine) {
             self.doubt = Some(Doubt::FewProcesses);
         }
-        outsiders.check(family, self.leader)
+        outsiders.check(family, self.leader, &mut self.places)
     }
 
     /// A pause cuts blocked writes short and lets timers run out. It would do so alike in a second run.

@@ -10,7 +10,7 @@ use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_unfound_step};
 use crate::refusals::{NO_NAMESPACES, refuse_listeners};
 use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
-use crate::watching::{STOPS_ITS_STEP, with_restored_limit};
+use crate::watching::with_restored_limit;
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
 pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
@@ -32,15 +32,6 @@ pub async fn without_a_sentry_a_step_that_no_check_finds_is_paused_unseen() {
 pub async fn paused_unseen() {
     let paused = with_unfound_step(async |_, step| pause(step, Duration::ZERO).await);
     assert_eq!(plain(paused.await), b"step\nlast\n", "this is no longer a known issue");
-}
-
-pub async fn without_a_sentry_a_script_that_stops_its_own_step_is_taken_for_paused() {
-    play("own-stop", "true");
-}
-
-pub async fn own_stop(rig: &Rig) {
-    let outcome = rig.sh(STOPS_ITS_STEP).await;
-    assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }
 
 pub async fn without_the_sandbox_descendants_survive_warden_and_keeper_together() {
@@ -65,7 +56,7 @@ pub async fn traffic_on_disk(disk: &Path) {
     assert!(is_given_up(&outcome), "this is no longer a known issue: {outcome:?}");
 }
 
-pub async fn without_namespaces_a_script_finds_a_file_in_tmp_that_it_cannot_read() {
+pub async fn without_namespaces_or_a_listener_a_program_finds_a_file_in_tmp_that_it_cannot_read() {
     play(
         "left-in-tmp",
         &format!("mount -t tmpfs none /dev/shm && seq 5 > /dev/shm/f && {NO_NAMESPACES}"),
@@ -82,16 +73,6 @@ pub async fn left_in_tmp(rig: &Rig) {
 pub async fn a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen() {
     let outcome = with_restored_limit(false).await;
     assert_eq!(plain(outcome), b"step\n", "this is no longer a known issue");
-}
-
-pub async fn a_program_that_joins_and_lists_gets_a_path_with_dots() {
-    let stem = text(Rig::new().sh("ls; echo ${0%%.*} > $PWD/$0").await);
-    assert_eq!(stem, "/\n", "this is no longer a known issue");
-}
-
-pub async fn a_joined_path_fails_unseen_if_nothing_tells_of_it() {
-    let script = "exec 2> /dev/null; here=$PWD; echo 1 > $0; echo 2 >> $here/$0; :";
-    assert_eq!(text(Rig::new().sh(script).await), "1\n", "this is no longer a known issue");
 }
 
 pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
