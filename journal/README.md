@@ -269,6 +269,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
 - [A cut archive was taken, and a whole one was not found in place](bugs/tar-trees-misjudged.md)
 - [A cut copy of the fleet file stopped a node at its next start](bugs/cut-copy-of-fleet-file-stops-node.md)
+- [A cut file or cell can equal a whole one](bugs/whole-or-cut.md)
 - [A cut-off rover said that a sound plan could not finish](bugs/stale-terms-end-wait.md)
 - [A cut-off team accepted nothing if one of its rovers was off as the cut began](bugs/rover-off-costs-team-its-votes.md)
 - [A cut-off team does not accept some of its own plans](bugs/team-waits-for-some-of-its-plans.md)
