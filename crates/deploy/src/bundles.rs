@@ -29,7 +29,7 @@ impl Bundles {
         dir: &Path,
         old: Option<&Charter>,
     ) -> Result<Self, Error> {
-        let mut cuts = BTreeMap::new();
+        let (mut cuts, mut firsts) = (BTreeMap::<String, Cut>::new(), BTreeMap::new());
         for (kind, folders) in bundled_folders(source)? {
             let mut sources = folders.iter().map(|it| source.path().with_file_name(it));
             if let Some(folder) = sources.find(|it| would_hold_keys(it, dir)) {
@@ -42,6 +42,16 @@ impl Bundles {
             let last = old.and_then(|old| old.clauses.bundles.get(&kind)).map(String::as_str);
             let (depot, wanted) =
                 (Depot::beside(&dir.join(FLEET)), (&fleet.kinds[&kind], &*folders));
+            // Kinds often share their libraries, which take long to compile and cut.
+            let python =
+                (wanted.0.command.iter().flatten().next(), wanted.0.environment.get("PATH"));
+            let first =
+                firsts.entry((folders.clone(), last, python)).or_insert_with(|| kind.clone());
+            if let Some(Cut { bundle, content, uncompiled, .. }) = cuts.get(first) {
+                let (bundle, content, uncompiled) = (bundle.clone(), *content, uncompiled.clone());
+                cuts.insert(kind, Cut { bundle, content, uncompiled, new_parts: Vec::new() });
+                continue;
+            }
             let cut = tempfile::tempdir()
                 .and_then(|it| depot.cut(source.path(), wanted, last, it.path()));
             let flaw =
