@@ -201,21 +201,32 @@ impl Depot {
 }
 
 /// Makes the kind's bundle in `scratch` from the folders beside the fleet file, as a node would get it.
-/// It does nothing to a kind that has none.
+/// It comes with the kinds that share it, and now lead to it. Nothing is done to a kind that has none.
 pub fn try_out(
     source: &Source,
     fleet: &mut Fleet,
     kind: &str,
     scratch: &Path,
-) -> io::Result<Option<Bundle>> {
-    let folders = bundled_folders(source).map_err(io::Error::other)?.remove(kind);
-    let Some((folders, kind)) = folders.zip(fleet.kinds.get_mut(kind)) else { return Ok(None) };
+) -> io::Result<Option<(Bundle, Vec<String>)>> {
+    let all = bundled_folders(source).map_err(io::Error::other)?;
+    let Some((folders, kind)) = all.get(kind).zip(fleet.kinds.get(kind).cloned()) else { return Ok(None) };
     let depot = Depot::beside(&scratch.join(FOLDER));
-    let cut = depot.cut(source.path(), (kind, &folders), None, scratch)?;
+    let cut = depot.cut(source.path(), (&kind, folders), None, scratch)?;
     cut.new_parts.iter().try_for_each(|part| depot.write(part))?;
-    depot.resolve(kind, &cut.bundle);
     depot.unpack(&cut.bundle)?;
-    Ok(Some(Bundle { folder: depot.0.join(cut.bundle), state: 0 }))
+    let mut sharers = Vec::new();
+    for (name, other) in &mut fleet.kinds {
+        if all.get(name) == Some(folders) && compiler(other) == compiler(&kind) {
+            depot.resolve(other, &cut.bundle);
+            sharers.push(name.clone());
+        }
+    }
+    Ok(Some((Bundle { folder: depot.0.join(cut.bundle), state: 0 }, sharers)))
+}
+
+/// What decides which Python compiles the kind's bundle.
+pub fn compiler(kind: &Kind) -> [Option<&String>; 2] {
+    [kind.command.iter().flatten().next(), kind.environment.get("PATH")]
 }
 
 fn remove_folder(folder: &Path) -> io::Result<()> {

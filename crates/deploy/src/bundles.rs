@@ -43,8 +43,7 @@ impl Bundles {
             let (depot, wanted) =
                 (Depot::beside(&dir.join(FLEET)), (&fleet.kinds[&kind], &*folders));
             // Kinds often share their libraries, which take long to compile and cut.
-            let python =
-                (wanted.0.command.iter().flatten().next(), wanted.0.environment.get("PATH"));
+            let python = corvid_daemon::bundles::compiler(wanted.0);
             let first =
                 firsts.entry((folders.clone(), last, python)).or_insert_with(|| kind.clone());
             if let Some(Cut { bundle, content, uncompiled, .. }) = cuts.get(first) {

@@ -64,7 +64,10 @@ impl<'a> Bench<'a> {
         if !self.bundles.contains_key(kind) {
             let Self { source, fleet, scratch, .. } = self;
             let bundle = corvid_daemon::bundles::try_out(source, fleet, kind, scratch);
-            self.bundles.insert(kind.to_owned(), bundle.or_bad_input()?);
+            let (bundle, sharers) = bundle.or_bad_input()?.unzip();
+            for name in sharers.unwrap_or_else(|| vec![kind.to_owned()]) {
+                self.bundles.insert(name, bundle.clone());
+            }
         }
         Ok(())
     }
