@@ -209,7 +209,9 @@ pub fn try_out(
     scratch: &Path,
 ) -> io::Result<Option<(Bundle, Vec<String>)>> {
     let all = bundled_folders(source).map_err(io::Error::other)?;
-    let Some((folders, kind)) = all.get(kind).zip(fleet.kinds.get(kind).cloned()) else { return Ok(None) };
+    let Some((folders, kind)) = all.get(kind).zip(fleet.kinds.get(kind).cloned()) else {
+        return Ok(None);
+    };
     let depot = Depot::beside(&scratch.join(FOLDER));
     let cut = depot.cut(source.path(), (&kind, folders), None, scratch)?;
     cut.new_parts.iter().try_for_each(|part| depot.write(part))?;

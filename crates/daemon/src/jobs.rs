@@ -1,6 +1,7 @@
 //! Running the node's jobs: inputs from the store to the runner, and outputs back.
 
 mod guarding;
+mod logs;
 mod outputs;
 mod screening;
 
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use self::guarding::Guarded;
+use self::logs::GoodLogs;
 use self::screening::Verdict;
 use crate::checkpoints;
 use crate::handle::{Answer, Handle, INLINE_BYTES, Kinds, on_disk};
@@ -84,6 +86,7 @@ pub struct Jobs {
     /// The node counts slots itself. These only tell jobs that were handed over ahead when to start.
     slots: Arc<Semaphore>,
     running: HashMap<JobId, Running>,
+    logs: Arc<GoodLogs>,
 }
 
 /// The slots that a job has for now.
@@ -104,6 +107,7 @@ struct Reins {
     taken: Taken,
     /// As they were when the node made the job.
     kinds: Kinds,
+    logs: Arc<GoodLogs>,
     /// If it was taken while the job waited for its slot.
     baseline: Option<Baseline>,
 }
@@ -117,7 +121,7 @@ impl Jobs {
         }
         runtime.spawn(checkpoints::sweep(handle.clone(), runner.clone()));
         let slots = Arc::new(Semaphore::new(slots));
-        Self { handle, runner, runtime, slots, running: HashMap::new() }
+        Self { handle, runner, runtime, slots, running: HashMap::new(), logs: Arc::default() }
     }
 
     /// The job starts when what this returns is called.
@@ -132,6 +136,7 @@ impl Jobs {
             suspended: suspended.subscribe(),
             taken: taken.clone(),
             kinds: self.handle.kinds(),
+            logs: self.logs.clone(),
             baseline: None,
         };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
@@ -288,7 +293,7 @@ async fn run(
     runner: &Runner,
     job: &Job,
     readers: Vec<Reader>,
-    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, baseline }: Reins,
+    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, logs, baseline }: Reins,
 ) -> Result<Event, JobError> {
     let kind = fleet.kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
@@ -349,7 +354,10 @@ async fn run(
         return Err(JobError::Replaced(job.kind.clone()));
     }
     match outcome {
-        Outcome::Finished(output) => finished(handle, job, output).await,
+        Outcome::Finished(output) => {
+            logs.offer(handle, job, &output.log).await;
+            finished(handle, job, output).await
+        }
         Outcome::Failed(log) => end_with(handle, job, Err(&log)).await,
         Outcome::Stopped => Ok(Event::Aborted(job.id)),
         Outcome::Aborted(error @ corvid_runner::Error::Host(_)) if has_progressed.load(Relaxed) => {

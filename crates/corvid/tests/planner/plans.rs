@@ -300,3 +300,27 @@ fn a_follower_writes_results_as_they_come_and_ends_when_no_more_can() {
     });
     basin.run("r1", "get --plan sol --prefix map/1 -o out --follow").exits(0);
 }
+
+#[test]
+fn one_good_run_of_each_kind_and_plan_keeps_its_log() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'r{1..2}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 2\n\
+         [kind.warn]\ncommand = ['sh', '-c', 'seq 9999 >&2; echo no gain for $CORVID_TASK >&2']\n\
+         checks_writes = true",
+    );
+    for (plan, tasks) in [("p", "a/{1..9}"), ("q", "b")] {
+        let blocks = [(tasks, "warn", "nodes = ['r2']"), (&format!("quiet-{plan}"), "nap", "")];
+        basin.submit("r1", plan, &blocks).exits(0);
+        basin.run("r1", &format!("wait {plan} --timeout 2m")).exits(0);
+    }
+    for (name, task) in [("p", "a/"), ("a/9", "a/"), ("q", "b")] {
+        let warning = format!("no gain for {task}");
+        let ran = basin.until("r1", &format!("logs {name}"), |ran| ran.mentions(&warning));
+        assert!(ran.out.matches("== a good run").count() == 1 && ran.out.len() < 5_000, "{ran:?}");
+    }
+    assert!(!basin.run("r1", "logs quiet-p").exits(0).mentions("no gain"));
+    assert_eq!(basin.run("r2", "ls .log/ --json").names().len(), 2);
+    let json = basin.run("r1", "logs b --json").json();
+    assert!(json["answer"] == serde_json::json!([]) && json["good"][0]["node"] == "r2", "{json}");
+    basin.run("r1", "logs neither").exits(2).says("no task or plan");
+}
