@@ -13,7 +13,6 @@ use corvid_protocol::io::Job;
 use corvid_protocol::pack::Blob;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::lock;
 use crate::protocol::{InputFile, InputForm, Kept, MEMORY_INPUT_BYTES};
@@ -34,7 +33,7 @@ pub struct Copy {
 
 /// It guards against rot, which needs no slower hash.
 #[derive(Default)]
-pub struct Sum(pub Xxh3Default);
+pub struct Sum(pub crc32fast::Hasher);
 
 impl Write for Sum {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -56,7 +55,7 @@ impl Copy {
             let file = File::open(path).map(|it| BufReader::with_capacity(BUFFER_BYTES, it));
             file.and_then(|mut it| io::copy(&mut it, &mut sum)).is_ok()
         };
-        is_read && sum.0.digest128() == self.sum.0.digest128()
+        is_read && sum.0.finalize() == self.sum.0.clone().finalize()
     }
 }
 

@@ -2,12 +2,15 @@
 //!
 //! New folders for each run would need a new sandbox too, which costs more than a tiny task.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{IFlags, Timespec, Timestamps, UTIME_NOW};
 use rustix::fs::{
@@ -23,9 +26,27 @@ const LASTING_NAMES: &[u8] = b"security.";
 
 static GROUP: LazyLock<u32> = LazyLock::new(|| rustix::process::getegid().as_raw());
 
+/// A later change gets another time, on a file system that keeps fractions of a second.
+const SETTLED: Duration = Duration::from_millis(50);
+
+thread_local! {
+    /// The time of change of each folder that has since needed nothing.
+    static CLEAN: RefCell<HashMap<PathBuf, Duration>> = RefCell::default();
+}
+
 /// The warden has every right that its tasks have. So what it is refused is no task's doing, and stays.
 pub fn reset(path: &Path, mode: u32) -> io::Result<()> {
-    let found = fs::metadata(path)?;
+    let (now, found) = (UNIX_EPOCH.elapsed().unwrap_or_default(), fs::metadata(path)?);
+    let changed = Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
+    let has_own_times = [found.atime(), found.mtime()] != [found.ctime(); 2];
+    if found.is_dir()
+        && !has_own_times
+        && found.ctime_nsec() != 0
+        && now.saturating_sub(changed) > SETTLED
+        && CLEAN.with_borrow_mut(|it| it.insert(path.into(), changed)) == Some(changed)
+    {
+        return Ok(());
+    }
     if found.mode() & 0o7777 != mode {
         fs::set_permissions(path, Permissions::from_mode(mode))?;
     }
@@ -38,7 +59,7 @@ pub fn reset(path: &Path, mode: u32) -> io::Result<()> {
     {
         let _ = ioctl_setflags(&folder, IFlags::from_bits_retain(flags.bits() & LASTING_FLAGS));
     }
-    if [found.atime(), found.mtime()] != [found.ctime(); 2] {
+    if has_own_times {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let _ = futimens(&folder, &Timestamps { last_access: now, last_modification: now });
     }

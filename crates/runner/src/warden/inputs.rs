@@ -115,7 +115,7 @@ impl Inputs {
     /// The size of each entry that the task has added, and by how much each input has grown.
     pub fn additions(&self) -> impl Iterator<Item = u64> {
         let bytes = |it: &Stamp| it.2.map_or(0, |(bytes, _)| bytes);
-        entries().filter_map(move |(path, now)| match self.laid_out.get(&path) {
+        self.entries().filter_map(move |(path, now)| match self.laid_out.get(&path) {
             Some(then) => bytes(&now).checked_sub(bytes(then)).filter(|&it| it > 0),
             None => Some(bytes(&now)),
         })
@@ -136,7 +136,7 @@ impl Inputs {
     /// Removes what a try has put beside the inputs. Tells whether they are then as they were laid out.
     pub fn restore(&mut self) -> io::Result<bool> {
         let mut whole = 0;
-        for (path, now) in Vec::from_iter(entries()) {
+        for (path, now) in Vec::from_iter(self.entries()) {
             match self.laid_out.get(&path) {
                 Some(then) => whole += usize::from(*then == now),
                 None => {
@@ -152,7 +152,7 @@ impl Inputs {
         let time = Timespec { tv_sec: INPUT_TIME, tv_nsec: 0 };
         let times = Timestamps { last_access: time, last_modification: time };
         let date = |path: &Path| utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
-        self.laid_out = entries().collect();
+        self.laid_out = self.entries().collect();
         for (path, then) in &mut self.laid_out {
             date(path)?;
             *then = stamp(&path.symlink_metadata()?);
@@ -186,13 +186,21 @@ impl Inputs {
             folder::remove(Path::new(LARGE_DRAFT))?;
         }
         self.laid_out = HashMap::new();
-        FOLDERS.map(Path::new).into_iter().try_for_each(folder::empty)
+        self.used_folders().try_for_each(folder::empty)
     }
-}
 
-fn entries() -> impl Iterator<Item = (PathBuf, Stamp)> {
-    let all = FOLDERS.map(Path::new).into_iter().flat_map(folder::entries).flatten();
-    all.map(|(entry, metadata)| (entry.path(), stamp(&metadata)))
+    /// In memory, one call tells that a folder is empty.
+    fn used_folders(&self) -> impl Iterator<Item = &'static Path> + use<> {
+        let is_in_memory = self.newest_first.is_some();
+        let is_empty =
+            move |it| is_in_memory && namespaces::usage(it).is_ok_and(|it| it.files == 0);
+        FOLDERS.map(Path::new).into_iter().filter(move |&it| !is_empty(it))
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (PathBuf, Stamp)> + use<> {
+        let all = self.used_folders().flat_map(folder::entries).flatten();
+        all.map(|(entry, metadata)| (entry.path(), stamp(&metadata)))
+    }
 }
 
 /// Gives each entry of the draft its name in `folder`, so that a listing comes sorted. A link stands for

@@ -71,6 +71,15 @@ impl Lookups {
         Some(at)
     }
 
+    /// For an entry from [`Self::list`]: whether it is there, and no link.
+    pub fn is_plain(&mut self, entry: &Path) -> bool {
+        let names = &mut self.folder(entry.parent().unwrap_or(entry)).names;
+        matches!(
+            names.entry(entry.into()).or_insert_with_key(|it| target(it)),
+            Some(Target::Inode(..))
+        )
+    }
+
     pub fn list(&mut self, folder: &Path) -> Vec<PathBuf> {
         let Some(folder) = self.resolve(folder) else { return Vec::new() };
         self.folder(&folder).listing.get_or_insert_with(|| listing(&folder)).clone()

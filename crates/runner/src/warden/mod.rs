@@ -498,7 +498,7 @@ impl Warden {
         lessons.survey.joins.prepare()?;
         let choose =
             || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());
-        let processors = is_command.then(choose).and_then(Result::ok);
+        let mut processors = is_command.then(choose).and_then(Result::ok);
 
         // An opening keeps the flags and locks that a task puts on it.
         let null = File::open("/dev/null")?;
@@ -538,7 +538,8 @@ impl Warden {
         keeper.map(Keeper::forget_pauses);
         let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);
         let outsiders = matches!(order.program, Program::Command { .. }).then(begin).transpose()?;
-        let start = || match &order.program {
+        processors.as_mut().map(Processors::join);
+        let started = match &order.program {
             Program::Command { words, .. } => {
                 sys::spawn(&launch, &anchor::path_of(program, order), words, filter.as_deref())
             }
@@ -547,7 +548,6 @@ impl Warden {
                     .map(|pid| (pid, None))
             }
         };
-        let started = processors.as_ref().map_or_else(start, |it| it.lend(start));
         let (leader, listener) = started.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),

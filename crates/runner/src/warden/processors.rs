@@ -31,6 +31,7 @@ pub struct Processors<'a> {
     /// Holds the locks.
     seated: Option<File>,
     allowed: CpuSet,
+    pub is_joined: bool,
     own: Vec<usize>,
     /// The rest of the node's.
     others: Vec<usize>,
@@ -48,16 +49,20 @@ impl<'a> Processors<'a> {
         let seated = take_seats(&seats, &mut own, count);
         let others = own.split_off(count);
         let looked = (Instant::now(), BTreeMap::new());
-        Ok(Self { counts, seats, seated, allowed, own, others, looked })
+        Ok(Self { counts, seats, seated, allowed, is_joined: false, own, others, looked })
     }
 
-    /// A child that this process starts meanwhile is born on them, which spares it a move.
-    pub fn lend<T>(&self, start: impl FnOnce() -> T) -> T {
+    /// Moves the warden onto them. A child is then born where the caches are warm, and ends there.
+    pub fn join(&mut self) {
         // A container may not allow it.
-        _ = sched_setaffinity(None, &self.set());
-        let started = start();
-        _ = sched_setaffinity(None, &self.allowed);
-        started
+        self.is_joined = sched_setaffinity(None, &self.set()).is_ok();
+    }
+
+    /// Or the warden's checks would wait for a busy task.
+    pub fn leave(&mut self) {
+        if std::mem::take(&mut self.is_joined) {
+            _ = sched_setaffinity(None, &self.allowed);
+        }
     }
 
     fn set(&self) -> CpuSet {
@@ -94,6 +99,12 @@ impl<'a> Processors<'a> {
             // It may have ended.
             _ = id.map(|id| sched_setaffinity(Some(id), &set));
         }
+    }
+}
+
+impl Drop for Processors<'_> {
+    fn drop(&mut self) {
+        self.leave();
     }
 }
 

@@ -318,7 +318,7 @@ fn without(path: &Path, private: &[PathBuf], lookups: &mut Lookups) -> Vec<PathB
     let mut open = Vec::new();
     for entry in lookups.list(&path) {
         // A link needs no rule of its own, and one for its target could give a private path away.
-        if lookups.resolve(&entry).as_ref() == Some(&entry) {
+        if lookups.is_plain(&entry) {
             open.extend(without(&entry, private, lookups));
         }
     }

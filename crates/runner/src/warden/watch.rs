@@ -35,6 +35,8 @@ const FILL_RATE: f64 = 2e9;
 const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
 /// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
+/// For so long the warden stays on the task's processors.
+const JOINED_TIME: Duration = Duration::from_millis(10);
 const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
@@ -143,7 +145,10 @@ impl Watch<'_, '_> {
         let mut woken = (Instant::now(), processor_time());
         loop {
             let patrol_at = patrols.iter().map(|it| it.at).min().unwrap_or(Duration::MAX);
-            let rest = time_left.min(patrol_at).min(leftovers_at).saturating_sub(started.elapsed());
+            let is_joined = self.processors.as_ref().is_some_and(|it| it.is_joined);
+            let due = time_left.min(patrol_at).min(leftovers_at);
+            let due = if is_joined { due.min(JOINED_TIME) } else { due };
+            let rest = due.saturating_sub(started.elapsed());
             let timeout = Timespec::try_from(rest).ok();
             let sources = [
                 Some(self.warden.node.as_fd()),
@@ -196,6 +201,7 @@ impl Watch<'_, '_> {
                 has_ended = true;
             }
             let now = started.elapsed();
+            self.processors.as_mut().filter(|_| now >= JOINED_TIME).map(Processors::leave);
             let is_late = now >= time_left;
             if has_ended && self.stdout.as_ref().is_some_and(Stdout::is_closed) {
                 return Ok(());
