@@ -339,7 +339,7 @@ impl AcceptanceMut<'_> {
         let mailed = terms.parties().into_iter().filter(|&node| self.cx.postmark(node).is_some());
         // The last letter of a node that has since fallen silent says nothing of a round trip.
         let mailed = mailed.filter(|&node| attendance.present(node).is_some());
-        let age = mailed.filter_map(|node| self.cx.age_of_news(node, self.cx.now)).min();
+        let age = mailed.filter_map(|node| self.cx.least_age_of_news(node)).min();
         let by_letter = age.unwrap_or(0).min(SOL / 4) * AGES_A_PAUSE;
         let longest = by_letter.max(TURN << MOST_DOUBLINGS);
         let backoff = longest.min(TURN << terms.attempts().min(2 * MOST_DOUBLINGS));

@@ -80,8 +80,17 @@ impl Context {
 
     /// No promise may rest on this.
     pub fn age_of_news(&self, node: NodeId, now: Millis) -> Option<Millis> {
+        self.age_at(node, now, self.wall.mission_time(now))
+    }
+
+    /// The same, for waits that a fast wall clock must not prolong.
+    pub fn least_age_of_news(&self, node: NodeId) -> Option<Millis> {
+        self.age_at(node, self.now, self.wall.by_slower_clocks(self.now))
+    }
+
+    fn age_at(&self, node: NodeId, now: Millis, mission_time: Millis) -> Option<Millis> {
         let most = self.echoes.get(&node).map_or(Millis::MAX, |&it| now.saturating_sub(it));
-        let by_wall = |it: Postmark| self.wall.mission_time(now).saturating_sub(it.given);
+        let by_wall = |it: Postmark| mission_time.saturating_sub(it.given);
         let by_postmark = self.postmark(node).map(|it| by_wall(it).min(most));
         self.clocks.last_heard(node, now).map(|(_, age)| age).max(by_postmark)
     }

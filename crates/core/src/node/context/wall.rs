@@ -109,7 +109,8 @@ impl WallClock {
         self.followed.votes >= 2
     }
 
-    fn by_slower_clocks(&self, now: Millis) -> Millis {
+    /// Mission time, but by the slower side if neighbours' clocks are tied.
+    pub fn by_slower_clocks(&self, now: Millis) -> Millis {
         self.wall_time(now).saturating_add_signed(self.followed.least_correction)
     }
 

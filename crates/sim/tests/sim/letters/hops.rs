@@ -129,3 +129,9 @@ fn witnesses_accept_soon_after_their_restarts_end_though_one_has_a_wrong_clock()
         assert!(world.wait_for(12 * HOUR, is_accepted).unwrap(), "no term with {wrong:?} ahead");
     }
 }
+
+/// That witness gets no letter itself, and its only neighbour cannot outvote its clock.
+#[test]
+fn so_they_do_if_a_neighbour_passes_the_letters_news_on_to_it() {
+    Case::new(3_002_751_057).run().unwrap();
+}
