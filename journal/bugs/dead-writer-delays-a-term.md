@@ -23,4 +23,6 @@ In seed 3002751057, the node whose turn it was had a wall clock that was a day a
 **A failed attempt.** The letters' age was left out if the proposer's start had ended, as it had in the seed. The test still failed, so that was not kept.
 
 **Fix.** A bulletin already brings back the last reading of the reader's own clock that its writer had heard. The letter is no older than that, whatever either wall clock says, so the age of news is capped by it. That needs no new field.
-It bounds only the news of correspondents. The pause goes by the youngest news of any party, so one is enough.
+
+That passed the test, and a wrong guess was that it settled the seed. There the witness gets no letter itself, and its one neighbour only ties with its clock. So the pause also goes by the slower side of a tie.
+`so_they_do_if_a_neighbour_passes_the_letters_news_on_to_it` replays the seed, which failed with the first fix alone.

@@ -8,10 +8,9 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 These are costs and gaps in the checks:
 
-- The audit does not model [renewed puts](../decisions/renewing-a-put.md). Scripted tests and the swarm's last check guard them. A tester found two losses there, both fixed, so the audit should learn them.
-- The audit does not check that a repeat's substitute is the latest revision, and the swarm draws no counted seals.
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
-- Swarm seed 2301781005 gave no verdict in 600 s. It was not traced, or tried on 0.6.0.
+- Swarm seed 2301781005 was stopped after about ten CPU-minutes of a debug build, before its budget of events was spent. In its first four hours one lander takes 20,000 events and effects an hour. The rest was not traced.
+- Swarm seed 3000000905 is a test, and passes or stalls by small shifts of timing. In the stall, 56 proposals in a row fail.
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.
 
