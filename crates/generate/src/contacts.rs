@@ -31,6 +31,7 @@ struct Habit {
 const CLOSE: &[f64] = &[10.0, 20.0, 40.0];
 const DISTANT: &[f64] = &[2.0, 10.0, 20.0];
 const TEAMMATES: Habit = Habit { median_s: 400.0, mean_gap_h: 1.0, mbit_s: CLOSE };
+const CONVOY: Habit = Habit { median_s: 1.5 * HOUR, mean_gap_h: 0.1, mbit_s: CLOSE };
 const NEXT_TEAM: Habit = Habit { median_s: 150.0, mean_gap_h: 2.0, mbit_s: DISTANT };
 const OWN_LANDER: Habit = Habit { median_s: 300.0, mean_gap_h: 1.0, mbit_s: CLOSE };
 const FAR_LANDER: Habit = Habit { mean_gap_h: 3.0, ..OWN_LANDER };
@@ -126,7 +127,7 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
         let nth_lander =
             |n: u32| fixed(lander(landers.start + (team.rank + n) % landers.len() as u32));
         for (a, b) in crew.iter().tuple_combinations() {
-            link(a, b, TEAMMATES);
+            link(a, b, if shape.regime == Regime::Drives { CONVOY } else { TEAMMATES });
         }
         if shape.regime.has_orbiter() {
             continue;

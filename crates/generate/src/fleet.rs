@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::prelude::*;
 
 use crate::shape::{Shape, Stream};
-use crate::{Regime, block, earth, quoted, work};
+use crate::{Regime, block, drives, earth, quoted, work};
 
 const BASIN_ROVERS: u32 = 60;
 const BASIN_LANDERS: u32 = 3;
@@ -85,7 +85,15 @@ impl Survey {
         let mut rng = shape.rng(Stream::Hardware);
         for (k, team) in self.teams.iter().enumerate() {
             let place = basin_key(team.basin) + &format!("team = \"team-{k}\"\n");
-            if !shape.unequal {
+            if shape.regime == Regime::Drives {
+                let mut speeds = drives::SPEEDS;
+                speeds.shuffle(&mut rng);
+                for (number, speed) in team.rovers.clone().zip(speeds) {
+                    text += &rovers(shape, &rover(number), 64 * GB, ROVER_SLOTS);
+                    text += &format!("speed = {speed:.2}\n{place}");
+                }
+                continue;
+            } else if !shape.unequal {
                 let name = format!("rover-{{{}}}", range(&team.rovers));
                 text += &(rovers(shape, &name, 64 * GB, ROVER_SLOTS) + &place);
                 continue;

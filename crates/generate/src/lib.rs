@@ -5,6 +5,7 @@
 //! few rovers at rich sites draw most of the spectral work. [`Shape`] varies all of this.
 
 mod contacts;
+mod drives;
 mod earth;
 mod fleet;
 mod regime;
@@ -57,7 +58,13 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
     );
     scenario.extend(shape.unsure.map(|which| unsure_nodes(shape, &survey, which)));
     scenario += &work::raw_data(shape, &survey);
-    for mut plan in work::plans(shape, &survey, &terrain) {
+    let mut plans = work::plans(shape, &survey, &terrain);
+    if shape.regime == Regime::Drives {
+        let (blocks, drives) = drives::draw(shape, &survey);
+        scenario += &blocks;
+        plans.extend(drives);
+    }
+    for mut plan in plans {
         if is_from_earth {
             earth::submit_from_earth(&mut plan);
         }
@@ -90,7 +97,8 @@ fn losses(shape: &Shape, survey: &Survey) -> String {
         return rovers.chain(first_lander.map(|at| destroy(fleet::lander(1), at))).collect();
     }
     if shape.regime.spares_rovers() {
-        return shape.regime.mishap().map_or_else(String::new, fault);
+        let strike = |it: Mishap| fault(fleet::lander(it.lander), it.at, it.kind, it.lasting);
+        return shape.regime.mishap().map_or_else(String::new, strike);
     }
     let mut rng = shape.rng(Stream::Losses);
     let mut text = String::new();
@@ -105,14 +113,13 @@ fn losses(shape: &Shape, survey: &Survey) -> String {
 }
 
 fn destroy(node: String, at: f64) -> String {
-    let keys = [("at", seconds(at)), ("node", node), ("kind", "destroy".into())];
-    block("fault", &keys.map(|(key, text)| (key, quoted(text))))
+    fault(node, at, "destroy", None)
 }
 
-fn fault(Mishap { at, lander, kind, lasting }: Mishap) -> String {
+fn fault(node: String, at: f64, kind: &str, lasting: Option<f64>) -> String {
     let keys = [
         ("at", quoted(seconds(at))),
-        ("node", quoted(fleet::lander(lander))),
+        ("node", quoted(node)),
         ("kind", quoted(kind)),
         ("for", lasting.map(seconds).map(quoted).unwrap_or_default()),
     ];
@@ -120,13 +127,8 @@ fn fault(Mishap { at, lander, kind, lasting }: Mishap) -> String {
 }
 
 fn switch_off(shape: &Shape, night: Range<f64>) -> String {
-    let keys = [
-        ("at", seconds(night.start)),
-        ("node", format!("rover-{{1..{}}}", shape.rovers)),
-        ("kind", "crash".into()),
-        ("for", seconds(night.end - night.start)),
-    ];
-    block("fault", &keys.map(|(key, text)| (key, quoted(text))))
+    let rovers = format!("rover-{{1..{}}}", shape.rovers);
+    fault(rovers, night.start, "crash", Some(night.end - night.start))
 }
 
 /// A `[[block]]` of keys and TOML values, leaving out the empty values.

@@ -25,6 +25,8 @@ pub enum Regime {
     Tactical,
     /// Contacts come six times as often, and each tenth of the work is due after 16 hours
     Dense,
+    /// Teams keep in touch, and need maps in ten minutes; rovers reset, and differ 100-fold in speed
+    Drives,
     /// Two teams submit their own plan at a rover, and are cut off for 30 hours; no forecast
     CutOffTeams,
     /// lander-2 is destroyed at peak load, and the first team is then cut off for 30 hours
@@ -79,9 +81,14 @@ impl Regime {
     pub(crate) fn turnaround(self) -> Option<f64> {
         match self {
             Self::Tactical => Some(4.0 * HOUR),
-            Self::Dense => Some(16.0 * HOUR),
+            Self::Dense | Self::Drives => Some(16.0 * HOUR),
             _ => None,
         }
+    }
+
+    /// Each block of that work is due later by up to this.
+    pub(crate) fn scatter(self) -> f64 {
+        if self == Self::Drives { HOUR } else { 0.0 }
     }
 
     /// How many of a basin's busiest rovers have their spectral work in chains.
@@ -135,6 +142,8 @@ impl Regime {
 
     /// Whether its own troubles take the place of the destroyed rovers.
     pub(crate) fn spares_rovers(self) -> bool {
-        self.mishap().is_some() || self.party().is_some() || self == Self::NightsOff
+        self.mishap().is_some()
+            || self.party().is_some()
+            || matches!(self, Self::NightsOff | Self::Drives)
     }
 }

@@ -134,6 +134,8 @@ pub(crate) enum Stream {
     Urgency,
     Losses,
     Passes,
+    Drives,
+    Scatter,
 }
 
 impl Shape {

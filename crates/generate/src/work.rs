@@ -1,10 +1,12 @@
 //! The raw data, and the plans that work on it.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use itertools::Itertools;
 use rand::prelude::*;
 use rand_distr::Zipf;
+use rand_pcg::Pcg64;
 
 use crate::earth::EARTH;
 use crate::fleet::{Basin, LANDER_SLOTS, ROVER_SLOTS, Survey, lander, range, rover};
@@ -154,10 +156,11 @@ fn commissions(shape: &Shape, survey: &Survey, losses: &Losses, at: f64) -> Vec<
 pub fn plans(shape: &Shape, survey: &Survey, terrain: &Terrain) -> Vec<Submission> {
     let (mut work, mut urgency) = (shape.rng(Stream::Work), shape.rng(Stream::Urgency));
     let (mut plans, losses) = (Vec::new(), Losses::of(shape));
+    let scatter = &RefCell::new(shape.rng(Stream::Scatter));
     for sol in 0..shape.sols {
         let at = f64::from(sol) * SOL;
         for Commission { name, node, b, basin } in commissions(shape, survey, &losses, at) {
-            let plan = BasinPlan { shape, b, basin: &basin, sol };
+            let plan = BasinPlan { shape, b, basin: &basin, sol, scatter };
             let mut blocks = plan.spectral(&losses, &mut work, &mut urgency) + &plan.filler();
             if shape.regime != Regime::Year {
                 blocks.insert_str(0, &plan.mapping());
@@ -182,7 +185,8 @@ pub fn plans(shape: &Shape, survey: &Survey, terrain: &Terrain) -> Vec<Submissio
             // The first quarter of the sol's frames exist before any excursion starts.
             let each = frames_of(&team.rovers, 0..shape.groups.div_ceil(4));
             let name = format!("scout/sol-{sol}/rover-{{r}}/{{g}}/{{i}}");
-            let plan = BasinPlan { shape, b: team.basin, basin: &survey.basins[team.basin], sol };
+            let basin = &survey.basins[team.basin];
+            let plan = BasinPlan { shape, b: team.basin, basin, sol, scatter };
             plans.push(Submission {
                 name: format!("team-{k}-sol-{sol}"),
                 at: excursion.start + HOUR / 2.0,
@@ -237,6 +241,7 @@ struct BasinPlan<'s> {
     b: usize,
     basin: &'s Basin,
     sol: u32,
+    scatter: &'s RefCell<Pcg64>,
 }
 
 impl BasinPlan<'_> {
@@ -260,8 +265,9 @@ impl BasinPlan<'_> {
         let size = all.div_ceil(SLICES);
         let slice = |first: u32| {
             let taken = f64::from(all.min(first + size)) / f64::from(all) / 2.0;
+            let later = regime.scatter() * self.scatter.borrow_mut().random::<f64>();
             write(
-                Job { due_sols: taken + turnaround / SOL, ..job },
+                Job { due_sols: taken + (turnaround + later) / SOL, ..job },
                 first..groups.min(first + size),
             )
         };
@@ -285,7 +291,7 @@ impl BasinPlan<'_> {
     }
 
     fn mapping(&self) -> String {
-        let Self { shape, b, basin, sol } = *self;
+        let Self { shape, b, basin, sol, .. } = *self;
         let meshes = format!("mesh/sol-{sol}/rover-{{r}}/{{g}}");
         let inputs = [format!("{meshes}/{{0..9}}"), format!("maps/basin-{b}/dem")];
         let name = format!("hazard/sol-{sol}/rover-{{r}}/{{g}}");
@@ -308,7 +314,7 @@ impl BasinPlan<'_> {
 
     /// Shares the work out by Zipf's law. A rover with more tasks than frames makes several passes.
     fn spectral(&self, losses: &Losses, rng: &mut impl Rng, urgency: &mut impl Rng) -> String {
-        let Self { shape, b, basin, sol } = *self;
+        let Self { shape, b, basin, sol, .. } = *self;
         let mut ranked = basin.rovers.clone().collect_vec();
         ranked.retain(|&number| !losses.is_given_up(number, f64::from(sol) * SOL));
         ranked.shuffle(rng);

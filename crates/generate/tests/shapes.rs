@@ -190,6 +190,21 @@ fn three_rovers_of_rich_chains_have_the_same_tasks_in_chains() {
 }
 
 #[test]
+fn drives_have_unequal_rovers_that_reset_and_hundreds_of_deadlines() {
+    let scenario = scenario(Shape { regime: Regime::Drives, groups: 200, ..small() });
+    let speeds = || scenario.fleet.nodes.iter().map(|node| node.speed);
+    assert_eq!(speeds().fold(0.0, f64::max) / speeds().fold(1.0, f64::min), 100.0);
+    assert!((60..120).contains(&scenario.faults.len()), "{}", scenario.faults.len());
+    let deadlines = |name: &str| {
+        let mut plans = scenario.submissions.iter().map(|it| &it.plan);
+        let blocks = plans.find(|it| it.def().name == name).unwrap().blocks().iter();
+        std::collections::BTreeSet::from_iter(blocks.map(|it| it.deadline)).len()
+    };
+    assert!(deadlines("basin-0-sol-0") > 100 && deadlines("drive-0-sol-0") > 20);
+    assert_eq!(deadlines("drive-1-sol-0-20"), 1);
+}
+
+#[test]
 fn only_an_orbiter_without_slots_joins_the_teams() {
     let scenario = scenario(Shape { regime: Regime::OrbiterOnly, ..small() });
     let orbiter = scenario.fleet.find("lander-3").unwrap();
