@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use super::graph::Budget;
 use super::index::ByHead;
 use super::{
-    BlockDef, MAX_LISTED_INPUTS, MAX_NAME_BYTES, MAX_PLAN_BYTES, MAX_WIDE_INPUTS, NARROW_INPUTS,
-    Plan, PlanError, Templates, Values, same_version,
+    BlockDef, MAX_LISTED_INPUTS, MAX_NAME_BYTES, MAX_PLAN_BYTES, MAX_PRIORITY, MAX_WIDE_INPUTS,
+    NARROW_INPUTS, Plan, PlanError, Templates, Values, same_version,
 };
 use crate::fleet::Fleet;
 use crate::ids::NodeId;
 use crate::needs::Demand;
+use crate::time::HOUR;
 
 /// How many tasks of a cycle an error names.
 const SHOWN_OF_CYCLE: usize = 6;
@@ -125,6 +126,20 @@ impl Plan {
         }
         let names = self.templates.iter().flat_map(|block| &block.near).flat_map(|near| near.all());
         names.filter_map(|name| self.nodes.get(&name).copied()).chain(home).collect()
+    }
+
+    /// Whether some task has the highest priority, or at most an hour. Plans' ids rest on this.
+    pub fn is_urgent(&self) -> bool {
+        self.blocks.iter().any(|it| it.priority >= MAX_PRIORITY || it.deadline <= HOUR)
+    }
+
+    /// The first witnesses that follow from the plan and the fleet file.
+    pub fn first_witnesses(&self, fleet: &Fleet) -> Vec<NodeId> {
+        let (named, nears) = (&self.def.witnesses, self.nears());
+        let lone =
+            nears.first().filter(|_| named.is_empty() && nears.len() == 1 && self.is_urgent());
+        let of_team = lone.and_then(|&node| fleet.urgent_panel(node));
+        of_team.unwrap_or_else(|| fleet.witnesses_for(named, &nears))
     }
 
     fn check_witnesses(&self, fleet: &Fleet) -> Result<(), String> {

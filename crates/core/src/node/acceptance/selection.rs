@@ -53,7 +53,30 @@ impl Selection<'_> {
                 witnesses.len()
             ));
         }
+        warnings.extend(self.warn_of_distance(plan, &witnesses));
         Ok(Choice { witnesses, warnings })
+    }
+
+    /// For an urgent plan whose home is a rover, and whose default witnesses are not its team's.
+    fn warn_of_distance(&self, plan: &Plan, witnesses: &[NodeId]) -> Option<String> {
+        let (fleet, home) = (&self.cx.fleet, plan.def().home().unwrap_or(self.cx.me));
+        let team = fleet.team_of(home);
+        let mut near = team.clone().or_else(|| (home == self.cx.me).then(|| self.nearest()))?;
+        near.retain(|&node| !self.cx.is_retired(node));
+        let is_rover = |&node: &NodeId| fleet.role(node) == Role::Rover;
+        let is_at_hand = witnesses.iter().filter(|it| near.contains(it)).count() >= WITNESSES - 1;
+        let is_derived = plan.def().edition().is_some() || plan.def().revision().is_some();
+        let has_choice =
+            plan.def().witnesses.is_empty() && !is_derived && near.len() >= WITNESSES - 1;
+        (plan.is_urgent() && has_choice && is_rover(&home) && !is_at_hand).then(|| {
+            format!(
+                "the plan is urgent, but its results will wait for the votes of {:?}, which can be out \
+                 of reach for hours; to have them accepted nearby, put this at the top of a plan \
+                 before it is submitted: witnesses = {:?}",
+                self.names_of(witnesses.iter().filter(|it| !near.contains(it))),
+                self.names_of(&near),
+            )
+        })
     }
 
     /// The witnesses that a redo of this plan names. Its own stay if they can accept anything.

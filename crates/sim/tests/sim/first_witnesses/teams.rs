@@ -71,6 +71,46 @@ fn a_team_that_has_never_met_anyone_else_accepts_its_own_plan() {
     audited(world);
 }
 
+/// A plan of one task of priority 9, which the script knows and has not submitted yet.
+fn urgent(near: &str) -> Script {
+    let plan = format!(
+        "name = 'map'\n[[tasks]]\nname = 'out'\nkind = 'work'\ninputs = []\n\
+         runtime = '1m'\noutput_size = '1 kB'\ndeadline = '1d'\npriority = 9\n{near}"
+    );
+    let block = "[[submit]]\nat = '9d'\nnode = 'rover-9'\nplan = 'map.toml'";
+    fleet().file("map.toml", &plan).with(block)
+}
+
+#[test]
+fn a_rovers_urgent_plan_for_itself_waits_for_no_lander() -> Outcome {
+    let mut world = urgent("near = 'rover-9'").start();
+    let (team, [lander]) = (world.ids(TEAM), world.ids(["lander-1"]));
+    world.connect_all(&team, FAST);
+    world.run_for(HOUR)?;
+    let (plan, warnings) = super::submit(&mut world, team[3], &[])?;
+    assert_eq!(warnings, [""; 0]);
+    assert!(world.wait_for(10 * MINUTE, super::is_accepted)?);
+    assert_eq!(super::submit(&mut world, lander, &[])?.0, plan);
+    Ok(())
+}
+
+#[test]
+fn an_urgent_plan_that_names_no_rover_is_given_the_line_that_keeps_its_votes_near() -> Outcome {
+    let start = || {
+        let mut world = urgent("").start();
+        world.connect_all(&world.ids(TEAM), FAST);
+        world.run_for(HOUR).map(|()| world)
+    };
+    let (mut warned, mut cured) = (start()?, start()?);
+    let [rover] = warned.ids(["rover-9"]);
+    let (_, warnings) = super::submit(&mut warned, rover, &[])?;
+    assert!(!warned.wait_for(HOUR, super::is_accepted)?);
+    let named = super::witnesses_in(&warned, &warnings.concat());
+    assert_eq!(super::submit(&mut cured, rover, &named)?.1, [""; 0]);
+    assert!(cured.wait_for(10 * MINUTE, super::is_accepted)?);
+    Ok(())
+}
+
 #[test]
 fn a_cut_off_team_goes_on_when_any_one_is_destroyed_and_the_others_restart() -> Outcome {
     for lost in [0, 1, 2, 4] {
