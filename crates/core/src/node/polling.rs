@@ -81,6 +81,7 @@ impl Node {
         self.plans_mut().lend_urgency();
         self.settle();
         self.work_mut().prepare_jobs();
+        self.offer_pressing_work();
         // The room for one job's output can cost another its input.
         while self.work_mut().fill_slot() {
             self.deliver();

@@ -141,6 +141,22 @@ impl Node {
         }
     }
 
+    /// Shares work without waiting for a status, if some has become ready that is soon due.
+    pub(super) fn offer_pressing_work(&mut self) {
+        let peers = self.work_mut().peers_to_press();
+        if peers.is_empty() {
+            return;
+        }
+        // An input cannot cross while its pack is open.
+        self.storage_mut().close_packs();
+        self.settle();
+        for peer in peers {
+            self.work_mut().share(peer, 0);
+            self.hand_over(peer);
+        }
+        self.settle();
+    }
+
     /// The tokens go first, so that the peer's next status counts all the work that it is told of.
     pub(super) fn hand_over(&mut self, to: NodeId) {
         if let Some(work) = self.work_mut().hand_over_earmarked(to) {

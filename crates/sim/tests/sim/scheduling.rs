@@ -3,6 +3,7 @@
 mod chains;
 mod prices;
 mod relaying;
+mod urgent;
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::ShardKey;

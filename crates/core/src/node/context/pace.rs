@@ -34,6 +34,8 @@ pub struct Pace {
     pub packing: Pacer,
     pub status: Pacer,
     pub wants: Pacer,
+    /// Of work that cannot wait for a peer's status.
+    pub offers: Pacer,
     pub last_chores: Option<Millis>,
     /// The least time until the next.
     chore_rest: Millis,
@@ -56,6 +58,7 @@ impl Default for Pace {
             packing: Pacer::every(10),
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
+            offers: Pacer::every(1),
             last_chores: None,
             chore_rest: 0,
             run_rest: 0,
@@ -77,7 +80,8 @@ impl Pace {
     pub fn set_tempo(&mut self, tempo: Millis, peers: Option<usize>) {
         let tempo = tempo.clamp(FASTEST_TEMPO, SLOWEST_TEMPO);
         let beat = peers.map_or(tempo, |n| (n as Millis * BEAT_A_PEER).clamp(FASTEST_TEMPO, tempo));
-        for pacer in [&mut self.push, &mut self.packing, &mut self.status, &mut self.wants] {
+        let Self { push, packing, status, wants, offers, .. } = self;
+        for pacer in [push, packing, status, wants, offers] {
             if pacer.beats * beat < pacer.refill {
                 pacer.paid_until = 0;
             }
@@ -111,9 +115,13 @@ impl Pace {
         self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 
+    pub fn status_period(&self) -> Millis {
+        STATUS_BEATS * self.tempo
+    }
+
     pub fn next_status(&self) -> Millis {
         let lull = self.last_status.saturating_sub(self.version.1) / LULL_SHARE;
-        self.last_status + (STATUS_BEATS * self.tempo).max(lull.min(LONGEST_LULL))
+        self.last_status + self.status_period().max(lull.min(LONGEST_LULL))
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::deadlines::EXACT_DEADLINES;
 use super::directory::lending::{Amendment, Loans, Need, pieces};
 use super::fitting::fits;
 use super::presuming::Tokens;
@@ -20,11 +21,6 @@ use crate::plan::{Block, Dozing, Plan};
 use crate::policy::Urgency;
 use crate::time::Millis;
 
-/// A plan with more distinct deadlines than this has them rounded, to bound a node's lanes.
-const EXACT_DEADLINES: usize = 16;
-/// Plans can come by the thousand, each at another moment. So that they share lanes, they are then
-/// taken to be due earlier, by up to one part in this many of the time that they were given.
-const LANES_A_SPAN: u64 = 256;
 /// A task with more inputs gathers, and is no step of a chain.
 pub const STEP_INPUTS: u32 = 16;
 /// A result with more readers is a shared input, which they do not follow.
@@ -58,7 +54,8 @@ pub struct Known {
     pub(super) has_fitted: bool,
     /// See [`by_new_rule`].
     pub(super) by_new_rule: Option<(Vec<NodeId>, PlanId)>,
-    round_deadlines: bool,
+    /// Its blocks' deadlines in order, if those or the amended and lent ones are too many to keep apart.
+    pub(super) many_deadlines: Option<Box<[Millis]>>,
     /// It came when many other plans were open.
     pub shares_lanes: bool,
     /// Some of its tasks have no inputs, or can run on only some nodes, which may lack them.
@@ -156,7 +153,7 @@ impl Known {
             has_fitted: fits(&plan, fleet),
             by_new_rule: by_new_rule(&plan, &header, fleet),
             has_chains: plan.may_have_chain_of(3),
-            round_deadlines: deadlines.len() > EXACT_DEADLINES,
+            many_deadlines: (deadlines.len() > EXACT_DEADLINES).then(|| Box::from_iter(deadlines)),
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
             emptied: BTreeSet::new(),
@@ -335,16 +332,8 @@ impl Known {
         Need { due, priority: amendment.priority.unwrap_or(block.priority) }
     }
 
-    fn due(&self, mut span: Millis) -> Millis {
-        if self.round_deadlines {
-            // Keeping four significant bits makes a deadline at most an eighth earlier.
-            span &= Millis::MAX << span.max(1).ilog2().saturating_sub(3);
-        }
-        let mut due = self.header.submitted.saturating_add(span);
-        if self.shares_lanes {
-            due &= Millis::MAX << (span / LANES_A_SPAN).max(1).ilog2();
-        }
-        due
+    pub(super) fn due(&self, span: Millis) -> Millis {
+        self.header.submitted.saturating_add(span)
     }
 
     /// That of the most urgent task that a block can have, going by its own plan as it was submitted.

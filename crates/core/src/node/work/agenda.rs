@@ -28,6 +28,7 @@ pub struct Agenda {
     pub misfits: BTreeSet<TaskId>,
     pub put_off: BTreeSet<TaskId>,
     pub arrears: super::duties::Arrears,
+    pub reviews: super::duties::Reviews,
     pub ride_ends: super::duties::RideEnds,
 }
 

@@ -168,6 +168,8 @@ impl WorkMut<'_> {
                 let is_plain = is_busy && holder != cx.me && cell.sites.highest().is_none();
                 let parts = known.by_urgency(tasks, cell).map(|(tasks, block, urgency)| {
                     let span = urgency.due.saturating_sub(known.header.submitted);
+                    let (urgency, _) =
+                        self.plans.scheduled((known, block), urgency, cx.mission_time());
                     Overdue { plan, known, tasks, block, cell, holder, urgency, span, since }
                 });
                 all.extend(

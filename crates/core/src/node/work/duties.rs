@@ -1,6 +1,7 @@
 //! Keeping the agenda in line with the tokens that this node holds and the inputs that it has.
 
 mod arrears;
+mod reviews;
 mod riders;
 
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 pub use self::arrears::Arrears;
+pub use self::reviews::Reviews;
 pub use self::riders::RideEnds;
 use super::agenda::{Duty, State};
 use super::findings::awaits_rating;
@@ -33,6 +35,7 @@ impl WorkMut<'_> {
     /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
     pub(super) fn work_off_arrears(&mut self) {
         self.end_rides();
+        self.review_in_time();
         while let Some((plan, tasks)) = self.work.agenda.arrears.next(&self.cx.limits) {
             self.review_duties(plan, tasks);
         }
@@ -45,7 +48,7 @@ impl WorkMut<'_> {
         let Some(known) = self.plans.get(&plan) else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
-        let (mut unrated, mut to_confirm) = (Vec::new(), Vec::new());
+        let (mut unrated, mut to_confirm, mut reviews) = (Vec::new(), Vec::new(), Vec::new());
         let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
         let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
         if self.plans.standing().is_pending(plan) {
@@ -97,6 +100,9 @@ impl WorkMut<'_> {
                         self.next_host(block, cell, span).map(|host| (tasks.clone(), host)),
                     );
                 }
+                let (urgency, until) =
+                    self.plans.scheduled((known, block), urgency, self.cx.mission_time());
+                reviews.extend(until.map(|at| (at, tasks.clone())));
                 for index in tasks {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
@@ -151,6 +157,9 @@ impl WorkMut<'_> {
             }
         }
         self.work.agenda.arrears = arrears;
+        for (at, tasks) in reviews {
+            self.work.agenda.reviews.add(at, TaskId::range(plan, tasks));
+        }
         self.work.ratings.wanted.extend(unrated);
         self.work.offers.fresh.extend(to_confirm);
         let has_chains = known.has_chains;
@@ -167,6 +176,9 @@ impl WorkMut<'_> {
         for (task, duty) in updates {
             if has_chains {
                 self.work.agenda.chains.mark_stale(task);
+            }
+            if let Some(duty) = duty {
+                self.note_pressure(task, duty);
             }
             if let outputs @ [_, ..] = &self.outputs_with(task)[..] {
                 self.set_duty_among(outputs, task, duty);

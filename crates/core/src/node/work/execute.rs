@@ -165,6 +165,12 @@ impl WorkMut<'_> {
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
+        let others = self.work.agenda.ready(lane)?.iter().copied();
+        let mut tasks = self.first_in_lane(lane).into_iter().chain(others);
+        tasks.find(|&task| !self.is_left_for_a_peer(task))
+    }
+
+    fn first_in_lane(&self, lane: LaneId) -> Option<TaskId> {
         let ready = self.work.agenda.ready(lane)?;
         // While the head of a chain waits, so does every step behind it.
         if let Some(head) = self.work.agenda.chains.heads(lane).find(|it| ready.contains(it)) {
@@ -259,7 +265,7 @@ impl WorkMut<'_> {
                 provisional: provisional.into(),
                 runtime: None,
             },
-            label: self.label(task, cell, urgency),
+            label: self.label(task, cell),
             outputs: self.outputs_with(task),
             epoch: cell.epoch(),
             packs,
@@ -320,12 +326,9 @@ impl WorkMut<'_> {
         }
     }
 
-    fn label(&self, task: TaskId, cell: &TaskCell, urgency: Urgency) -> Label {
-        Label {
-            to: self.destinations(task),
-            priority: urgency.priority,
-            due: Some(self.plans[&task.plan].homeward(task.index, cell).due),
-        }
+    fn label(&self, task: TaskId, cell: &TaskCell) -> Label {
+        let Urgency { due, priority, .. } = self.plans[&task.plan].homeward(task.index, cell);
+        Label { to: self.destinations(task), priority, due: Some(due) }
     }
 
     /// The nodes that a result of this task must reach. Leaving out this node, unless it is a

@@ -36,6 +36,7 @@ pub struct Work {
     offers: Offers,
     ratings: findings::Ratings,
     earmarks: BTreeMap<NodeId, Earmarks>,
+    haste: sharing::Haste,
 }
 
 impl Work {

@@ -4,12 +4,14 @@
 mod bulk;
 mod chains;
 mod freight;
+mod haste;
 mod relaying;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
+pub use self::haste::Haste;
 use super::agenda::{Duty, State};
 use crate::ids::{NodeId, PackId, TaskId};
 use crate::node::access::WorkMut;
@@ -156,6 +158,7 @@ impl WorkMut<'_> {
                 self.earmark(&mut earmarks, to, tasks, work);
             }
         }
+        self.leave_for(to, &earmarks);
         self.work.earmarks.insert(to, earmarks);
         self.cx.signal(Signal::Earmarked(to));
     }

@@ -4,7 +4,7 @@
 //! state. A cancelled task lends nothing, and a late one only its priority. The last pass that can
 //! deliver a result to an archive in time lends its own time, until it has gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
@@ -18,6 +18,7 @@ use crate::ledger::task::{Orders, TaskCell};
 use crate::node::access::PlansMut;
 use crate::node::context::Context;
 use crate::node::plans::Plans;
+use crate::node::plans::deadlines::EXACT_DEADLINES;
 use crate::node::plans::known::Known;
 use crate::node::signals::Signal;
 use crate::plan::{Block, Makers, Reads};
@@ -188,6 +189,8 @@ impl<'a> Pass<'a> {
             for archive in archives {
                 let own = self.own(plan, block.tasks.clone()).into_iter();
                 for (tasks, Need { due, .. }) in own.filter(|(_, it)| it.due != Need::NONE.due) {
+                    // So that deadlines share a search. It is made again when the pass has gone.
+                    let (due, _) = known.rounded(due, self.now);
                     let search =
                         || cx.forecast.latest_departures(cx.fleet.nodes.len(), archive, due);
                     let leaves = searches.entry((archive, due)).or_insert_with(search);
@@ -364,6 +367,7 @@ impl PlansMut<'_> {
         self.plans.directory.lending.expires =
             dues.chain(self.plans.directory.lending.expires.filter(|_| adds)).min();
         for (plan, loans) in loans {
+            self.count_deadlines(plan, &loans);
             let Some(known) = self.plans.directory.get_mut(&plan).filter(|it| it.loans != loans)
             else {
                 continue;
@@ -377,6 +381,21 @@ impl PlansMut<'_> {
                 self.cx.signal(Signal::DutiesStale(plan, tasks));
             }
             self.cx.pace.status_wanted = true;
+        }
+    }
+
+    /// Loans and amendments can give many deadlines to a plan that came with few.
+    fn count_deadlines(&mut self, plan: PlanId, loans: &Loans) {
+        let amended = self.plans.directory.lending.amended.get(&plan);
+        let amended = amended.into_iter().flat_map(|it| it.iter().filter_map(|it| it.1.deadline));
+        let dues = BTreeSet::from_iter(loans.iter().map(|(_, need)| need.due).chain(amended));
+        if dues.len() > EXACT_DEADLINES
+            && let Some(known) = self.plans.directory.get_mut(&plan)
+            && known.many_deadlines.is_none()
+        {
+            let spans = BTreeSet::from_iter(known.plan.blocks().iter().map(|it| it.deadline));
+            known.many_deadlines = Some(Box::from_iter(spans));
+            self.cx.signal(Signal::DutiesStale(plan, 0..known.header.tasks));
         }
     }
 

@@ -128,6 +128,8 @@ impl TransportMut<'_> {
                         let tasks = tasks.len() as u32;
                         let work =
                             self.cx.ledger.expected(block).runtime.saturating_mul(tasks.into());
+                        let (urgency, _) =
+                            self.plans.scheduled((known, block), urgency, self.cx.mission_time());
                         let (due, priority) = (urgency.due, urgency.priority);
                         add(&mut stakes, Stake { node, due, priority, tasks, work });
                     }

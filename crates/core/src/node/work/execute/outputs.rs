@@ -89,7 +89,7 @@ impl WorkMut<'_> {
     /// `None` if what the job gave for this task is of no use.
     fn as_job(&self, job: &Running, task: TaskId, failed: bool) -> Option<Running> {
         let (known, cell) = (self.plans.get(&task.plan)?, self.cx.ledger.task(task)?);
-        let (_, block, urgency) = known.by_urgency(task.alone(), cell).next()?;
+        let block = known.plan.block(task.index);
         let is_needed = cell.needs_run(block.verify, self.cx.attempts())
             && !self.has_had_turn(self.cx.me, block, cell)
             && (job.lineage.provisional.is_empty() || !cell.needs_final_inputs(self.cx.attempts()));
@@ -106,7 +106,7 @@ impl WorkMut<'_> {
         (is_needed || is_a_check).then(|| Running {
             name: known.plan.name(task.index),
             lineage: Lineage { task, ..job.lineage.clone() },
-            label: self.label(task, cell, urgency),
+            label: self.label(task, cell),
             epoch: cell.epoch(),
             outputs: Vec::new(),
             ..job.clone()
