@@ -1,0 +1,95 @@
+# Urgent work beside bulk
+
+## The problem
+
+A rover that waits for its hazard map cannot drive. A tester that is a model built a fleet of 18 nodes in four teams, with speeds of 0.25 to 5 and bulk
+work of priority 3 in 70% of the slots. About 107 bursts each end in a map of priority 9, which is due ten minutes after the frames. Half were late, and one in ten by hours.
+No regime of `gen` could show it, since none had over 16 deadlines. Traces gave four causes, and [witnesses](urgent-plans-of-one-rover.md) were a fifth.
+
+1. A plan with over 16 deadlines had each rounded down by up to an eighth of the time from its *submission*. So work was late before its frames existed.
+2. Work was shared only on a status, which came every two minutes for a plan that was submitted hours ahead.
+3. A slow node started a task the moment it was ready, and the market saw no loss in that while the task itself was on time.
+4. Late work fell below all timely work.
+
+Figures are simulated, with builds that are only lightly optimised. Seeds 1 and 2 were for design, and the tables have 21 to 23 unless they say otherwise.
+
+## What each change gains
+
+| Drives submitted ahead, due in ten minutes | Maps on time, of 320 | Median wait, by seed |
+| --- | --: | --- |
+| Before | 164 | 634, 555, 602 s |
+| Rounding by the time that is left | 274 | 413, 436, 433 s |
+| That, and a price for a slow run | 290 | 421, 435, 435 s |
+| Rounding, and offers at once | 319 | 394, 306, 396 s |
+| Those, and leaving a task for a faster peer | 319 | 190, 155, 144 s |
+| Those, the price, and an hour's grace | 319 | 82, 78, 75 s |
+
+Submitted at each burst, all 320 are on time, with a median of 41 to 53 s. With three minutes, 298 are on time ahead and 309 live. The last rule of
+[a near miss](#a-near-miss) came after these runs, and added one and three maps on the two seeds that were run ahead with its first form.
+
+## Rounding
+
+A node keeps a lane for each deadline, shows all its lanes to every choice, and sends them in every status. So they must stay few.
+
+The first trial rounded all of a plan's deadlines again every 7.5 minutes, on every node, and worked out all loans of urgency again each time. With hundreds of deadlines it took three times the CPU.
+Now loans and labels have the exact deadline, and only the holder rounds, as it files a duty. That also covers amended and lent deadlines. The grid is a timing wheel:
+its step is a power of two, and all tasks at one point are reviewed together when the time that is left has halved.
+
+| The same 11,561 tasks, seed 21 | On time | CPU |
+| --- | --: | --: |
+| The bulk has one deadline | 11,558 | 18 s |
+| It has 3,377, before | 11,261 | 27 s |
+| It has 3,377, now | 11,561 | 27 s |
+
+I expected the grid alone to do. But `tactical` with up to 39 s added to each block's deadline still lost 0.37 points on seed 1, since clusters of deadlines moved by up to half an hour.
+A task now takes the first *real* deadline at its point of the grid. That costs no lane, and seed 21 gives 79.98% of the ceiling scattered, against 79.88% unscattered.
+
+## Offers, and faster peers
+
+A quicker pace for the whole fleet was as punctual, but more than doubled the metadata. The trial offered work that was due within 15 minutes. That would close packs and open a market at every step of a plan
+of tiny tasks, so the rule is now relative to the period of statuses, and offers are paced. With 32 periods in place of 8, seed 1 gained one map, which is noise.
+
+The trial held a task for as long as statuses renewed its earmark, which has no bound. It is now held once. Work that arrives ready is passed on at once only to a much faster peer, so it cannot go round.
+Without that, seed 1 lost two maps of 104 at three minutes.
+
+The trial's price was on a run's whole time, and cost `tactical` 0.3 points. It is now on the time beyond the faster party's, which is nothing among equals.
+
+## A near miss
+
+The fleet has 1.6 times the work that it can do, and maps are due in one minute, so that most miss. Seed 21.
+
+| Option | Maps on time, of 107 | Median wait | 9 in 10 within | Other tasks on time | `tactical --team-plans --mixed-deadlines` |
+| --- | --: | --: | --: | --: | --: |
+| None | 5 | 16,289 s | 37,803 s | 17,187 | 84.99% |
+| Late work of priority 9 is always worth about as much as timely work of 5 | 45 | 285 s | 12,581 s | 17,463 | 84.81% |
+| An hour's grace as priority 8, due in minutes | 5 | 352 s | 429 s | 17,155 | 84.99% |
+| The same as priority 5 | 6 | 367 s | 466 s | 17,153 | 84.99% |
+| Both | 47 | 202 s | 461 s | 17,477 | |
+
+I took the grace for the whole answer. A price alone leaves a long tail, since nothing gives way to late work and nobody hurries it. But the price also had 40 more maps on time:
+the market allows up to 80 s for packing, so it gives up on work that can still make it. So both are in, and the price holds only in the last quarter of an hour.
+[Without that limit](urgent-work.always.patch) it also goes to work that has no way home. With two thirds of `tactical`'s tasks at priority 9 and longer meshes, the first four options were within 0.2 points.
+
+## The regime `drives`
+
+Each team has speeds from 0.04 to 4, every rover resets three times a sol, and the bulk has hundreds of deadlines. Half of the teams submit ahead. `--groups 1` leaves almost no bulk.
+
+| Urgent tasks on time | Alone, before | Beside bulk, before | Alone | Beside bulk |
+| --- | --: | --: | --: | --: |
+| 20 rovers, seed 1, 14,231 tasks | 52.1% | 25.3% | 88.7% | 87.8% |
+| 20 rovers, seed 22, 7,570 tasks | 34.9% | 15.2% | 54.5% | 52.9% |
+| 60 rovers, seed 21, 202,498 tasks | | | 65.0% | 60.2% |
+
+The first row's run beside bulk took 132 s of CPU, against 205 s before. What stays late is mostly not the scheduler's. Of the 871 late tasks of 60 rovers alone on seed 21, 629 have no path and 39 no frame.
+Another 183 are late for votes. Of their 24 maps, 15 were made by a rover that met no team mate, so they could not be saved. For nine, two of five rovers were cut off and a third then restarted, which is
+[K8](../bugs/k8-acceptance-waits-for-witnesses.md). On seed 2, two of a team's first three rovers were cut off from the start, so its first term could not open.
+
+## Other regimes
+
+With `--rovers 20 --groups 20 --grain 10` on seed 22, twelve had the same number of tasks on time as before, but for one task fewer in `earth`. They were `reference`, `overload`, `thin`, `dense`, `cut-off-teams`, `lander-lost`,
+`home-down`, `earth`, `rich-chains`, `orbiter-only`, `--unequal` and `--team-plans`. So had `tactical` with 60 rovers on seed 21. On seed 1 it lost 0.07 points.
+
+## Real nodes
+
+Four processes with speeds of 0.04 to 4 ran for 29 minutes in real time, with stand-in programs and full slots. A map was due three minutes after each of 24 bursts.
+Before, 20 were on time, and with these changes 24. The simulator gave the same two numbers, and both audits were clean. So short a plan has a quick pace and little rounding, so this shows only the third cause.
