@@ -129,6 +129,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Three carriers, and the emulator's datagrams](decisions/letters-carriers.md)
 - [Tiny tasks](decisions/tiny-tasks.md)
 - [Transport, discovery and link rates](decisions/transport.md)
+- [Urgent work beside bulk](decisions/urgent-work.md)
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
 - [What a check cannot see](decisions/what-a-check-cannot-see.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
@@ -148,6 +149,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Which packs a backlog sends first](decisions/backlog.md)
 - [Who runs what: pushing work, pulling it, and how far to trust a rover](decisions/sharing.md)
 - [Who sent the signal](decisions/who-sent-the-signal.md)
+- [Who votes on one rover's urgent plan](decisions/urgent-plans-of-one-rover.md)
 - [Who waits when a team is cut off, and what a plan says once its witnesses are gone](decisions/who-waits-for-a-team.md)
 - [Whose letter is it, and which key reads it?](decisions/letters-envelope-and-keys.md)
 - [Work across relays, late work, and the rest of cut-off teams](decisions/relays-and-late-work.md)
