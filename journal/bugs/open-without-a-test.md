@@ -4,7 +4,6 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
-- **A losing twin's task stays `saved`** where it should be cancelled, in 3 of 10 runs of `tests/bugs/repeat-made-twice`, and in 2 of 5 at 0.6.0. The cause was not sought.
 
 These are costs and gaps in the checks:
 

@@ -184,6 +184,11 @@ impl Stops {
         stands.then(|| Self { cancels: Tallies::undone([cancel]), ..Self::default() })
     }
 
+    /// Whether its plan has given way to a rival, so that no witness votes for a result.
+    pub fn is_outvoted(&self) -> bool {
+        self.cancels.standing().any(|it| it == OUTVOTING || it == SUPERSEDING)
+    }
+
     /// Whether the task is replaced, or its plan outvoted.
     pub fn is_beyond_orders(&self) -> bool {
         self.cancels.standing().any(|it| it.start.node == REPLACER.node)

@@ -146,6 +146,9 @@ impl Chances {
         {
             return Stage::Skipped;
         }
+        if !cell.closed && cell.orders.as_ref().is_some_and(|it| it.stops.is_outvoted()) {
+            return Stage::Cancelled;
+        }
         match (self.dead_end(case, cell), cell.phase()) {
             (Some(DeadEnd::Cancelled), _) | (None, Phase::Cancelled) => Stage::Cancelled,
             (Some(_), _) if cell.is_given_up() => Stage::Failed,
