@@ -14,5 +14,9 @@
 
 **Wrong guess.** The first fix made every such input again, and [could delete its last copies](revision-drops-held-input.md).
 
-**Cost.** The planner must revise a second time if the input is of a third plan, or was deleted before a task that still waits for it was submitted.
-`known_issue_a_followers_deleted_input_from_a_third_plan_is_made_again` shows the first, and is expected to fail.
+**A third plan's input.** The search for a revision's kin went only downstream, so the maker of such an input was not among them, and the planner had to revise twice.
+[The model planners](../decisions/the-api-in-the-simulator.md) met that in their first release. The search now also takes a plan that makes a deleted input, with its readers.
+It does so only if that input can be made again, which it finds out task by task. Taking every maker would read a whole mission's plans on the node's thread, if each sol's map is built on the last.
+
+**Cost.** The planner must revise a second time if the input was deleted before a task that still waits for it was submitted.
+`a_followers_deleted_input_from_a_third_plan_is_made_again` tests the third plan.

@@ -21,6 +21,22 @@ after its timeout, and a revision spares what might not be made again. It replac
 
 **Tests.** The five in crates/core/tests/nodes/names/later.rs fail if the name decides.
 
-**Open.** A revision on a node that never had a deleted result reads it as it is. Its reader is then found stuck, and a second revision makes it again. 0.6.0 needed only one, since it went by the name.
-`known_issue_so_does_one_on_a_node_that_never_had_it` is expected to fail. A second reader found no exact test for such a node: the option above says nothing once the maker has made any later pack, and to run the task
-on a mere doubt replaces good results again. It would take a fact in the task's cell, or a search before the revision is drafted. A plan's home has had its results, and is not affected.
+## A revision on a node that never had the result
+
+**How it showed.** After that fix, such a node read a deleted result as it was. Its reader was stuck until a second revision, where 0.6.0 needed one.
+
+**Cause.** A release covers packs, and nothing in the ledger says which pack has a task's result.
+
+**Fix.** A release notes when the latest plan began of which it matches an accepted result. A node that never had a result takes it for released if its plan began no later.
+The note is one more entry of the horizon, so no stored type changes. A release of 0.6.0 has none, and goes by the name as it did then.
+
+| Option that lost | Why |
+| --- | --- |
+| Make it again on any doubt | Every later result under a prefix that was once released would be replaced |
+| A mark in each task's cell | A release of a sol would rewrite 100 filed batches, and send them to every node |
+| Search for the data before drafting | A cut-off node could not revise, and a rover would fetch large results only to learn that they exist |
+| Revise again by itself, once the task is found stuck | The corrected file is not kept, and one absent node holds the search up |
+
+**What is left.** A plan that was under way at the release can have a later result made again needlessly, on a node that never had it. That costs a run, and gives no wrong answer.
+
+**Tests.** `so_does_one_on_a_node_that_never_had_it` failed before. `and_one_under_a_prefix_whose_earlier_results_were_released` guards against the first option.

@@ -10,7 +10,7 @@ use super::{Ledger, Shard, ShardKey};
 use crate::ids::{Hash, NameKey, NodeId, PackId, StartId};
 use crate::packed;
 use crate::plan::MAX_NAME_BYTES;
-use crate::time::Millis;
+use crate::time::{Millis, SECOND};
 
 /// The most names that one seal lists. It travels as one message.
 pub const SEALED_NAMES: usize = 20_000;
@@ -41,7 +41,26 @@ pub struct Release {
     pub horizon: Horizon,
 }
 
+/// No node has this start. Under it, a horizon has the second before which all plans began of whose accepted
+/// results the release matches any. That is all that a node which never had a result can go by.
+const PLANS: StartId = StartId { node: NodeId(u16::MAX), nonce: [0; 6] };
+
+fn second(time: Millis) -> u32 {
+    (time / SECOND).try_into().unwrap_or(u32::MAX)
+}
+
 impl Release {
+    /// Takes the beginning of the latest such plan.
+    pub fn reach_plans_until(&mut self, begun: Option<Millis>) {
+        self.horizon.insert(PLANS, begun.map_or(0, |it| second(it).saturating_add(1)));
+    }
+
+    /// Whether it may cover results of a plan that began then. `None` if its base tells, or if it is of
+    /// disk format 1.7 or earlier.
+    pub fn reaches_plan(&self, begun: Millis) -> Option<bool> {
+        self.horizon.get(&PLANS).map(|&end| second(begun) < end)
+    }
+
     pub fn spans(&self, pack: PackId) -> bool {
         self.horizon.get(&pack.start).is_some_and(|&packs| pack.seq < packs)
     }
@@ -53,7 +72,8 @@ impl Release {
 
     /// What a later horizon adds to this one, unless it lacks something of it.
     pub fn advance_to(&self, later: &Horizon) -> Option<Horizon> {
-        let is_within = |(start, packs): (_, &u32)| later.get(start) >= Some(packs);
+        let is_within =
+            |(start, packs): (_, &u32)| start == &PLANS || later.get(start) >= Some(packs);
         let added = later.iter().filter(|&(start, packs)| self.horizon.get(start) != Some(packs));
         self.horizon.iter().all(is_within).then(|| added.map(|(&start, &n)| (start, n)).collect())
     }
@@ -210,4 +230,22 @@ impl Ledger {
         }
         old
     }
+}
+
+#[test]
+fn a_release_may_reach_fewer_plans_than_its_base() {
+    let reaching = |begun| {
+        let mut release = Release::default();
+        release.reach_plans_until(begun);
+        release
+    };
+    let base = reaching(Some(9 * SECOND));
+    let reached = |begun| {
+        let horizon = base.advance_to(&reaching(begun).horizon).unwrap();
+        [0, 9 * SECOND]
+            .map(|it| Release { horizon: horizon.clone(), ..Release::default() }.reaches_plan(it))
+    };
+    assert_eq!(reached(None), [Some(false); 2]);
+    assert_eq!(reached(Some(0)), [Some(true), Some(false)]);
+    assert_eq!(reached(Some(9 * SECOND)), [None; 2], "the base tells");
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
+use rustc_hash::FxHashMap;
 
 pub use self::ancestry::Ancestry;
 use super::{Inspector, PlanState, Stage, Taint};
@@ -105,12 +106,23 @@ impl Inspector<'_> {
             open.extend(plans.makers_under(file.outputs_outline().prefixes()));
             others = self.possible_readers(first);
         }
-        let mut found = BTreeSet::new();
-        while let Some(id) = open.pop() {
+        let (mut found, mut can_be_had) = (BTreeSet::new(), FxHashMap::default());
+        // Those whose inputs a revision may have to make again.
+        let mut unsupplied = Vec::from_iter(file);
+        loop {
+            let Some(id) = open.pop() else {
+                let Some(reader) = unsupplied.pop() else { break };
+                open.extend(self.makers_of_deleted_inputs(reader, &found, &mut can_be_had));
+                if let Some(&oldest) = open.iter().min_by_key(|id| plans[id].header.submitted) {
+                    others.extend(self.possible_readers(oldest));
+                }
+                continue;
+            };
             let plan = self
                 .plan(id)
                 .filter(|it| id == first || it.def().edition().is_none() && !plans.is_outvoted(id));
             let Some(plan) = plan.filter(|_| found.insert(id)) else { continue };
+            unsupplied.extend(file.map(|_| &**plan));
             open.extend(plans.next_of_kin(id));
             if with_inputs {
                 open.extend(plans.revisions_under(plan.inputs_outline().prefixes()));

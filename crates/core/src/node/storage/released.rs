@@ -16,6 +16,7 @@ use crate::node::context::Context;
 use crate::node::work::logged_task;
 use crate::pack::Manifest;
 use crate::planted::Bug;
+use crate::time::Millis;
 
 /// A release builds on an earlier one if that leaves at most one in this many of its horizon's starts.
 const ADDED_SHARE: usize = 3;
@@ -166,6 +167,14 @@ impl Released {
     /// Whether a release matches the name, whichever packs it covers.
     pub fn matches(&self, name: &str) -> bool {
         self.of(name).next().is_some()
+    }
+
+    /// Whether one that matches it came after results of a plan that began then. An old one goes by the name.
+    pub fn reaches(&self, name: &str, begun: Millis) -> bool {
+        self.of(name).any(|Entry { own, base, .. }| {
+            let mut parts = [own].into_iter().chain(base);
+            parts.find_map(|it| it.release.reaches_plan(begun)).unwrap_or(true)
+        })
     }
 
     /// A failed run's log goes with its task.

@@ -124,6 +124,28 @@ fn a_revision_on_a_node_without_a_copy_keeps_a_later_result() {
     assert_eq!(bench.accepted.len(), 3, "only the reader runs again");
 }
 
+#[test]
+fn and_one_under_a_prefix_whose_earlier_results_were_released() {
+    let mut bench = Bench::new();
+    bench.link_among(0..ROVER);
+    submit(&mut bench, 0, near(0, block("x/old", 1, &[], false)));
+    assert!(bench.run_until(|it| it.finals.len() == 1));
+    bench.command(0, Command::Release { prefixes: vec!["x/".into()], names: vec![] }).unwrap();
+    pass(&mut bench, 1);
+    let blocks = |arg: &str| {
+        let reader = BlockDef { args: vec![arg.into()], ..block("y", 1, &["x/1"], false) };
+        plan(0..4, vec![near(0, block("x", 1, &[], false)), near(0, reader)])
+    };
+    let id = bench.submit(0, &blocks("wrong"));
+    assert!(bench.run_until(|it| it.finals.len() == 3));
+    bench.link_all();
+    pass(&mut bench, 1);
+    assert!(bench.hosts[ROVER].node.inspect(0).may_be_released("x/1"));
+    bench.hosts[ROVER].node.revise(bench.now, id, blocks("right")).unwrap();
+    pass(&mut bench, 4);
+    assert_eq!(bench.accepted.len(), 4, "only the reader runs again");
+}
+
 /// The plan's result `x/1` is released and deleted, and its reader is then revised on that node.
 fn revise_the_reader_of_a_deleted_result(node: usize) {
     let mut bench = Bench::new();
@@ -149,7 +171,6 @@ fn a_revision_on_the_home_makes_a_deleted_input_again() {
 }
 
 #[test]
-#[should_panic(expected = "the input is not made again")]
-fn known_issue_so_does_one_on_a_node_that_never_had_it() {
+fn so_does_one_on_a_node_that_never_had_it() {
     revise_the_reader_of_a_deleted_result(ROVER);
 }

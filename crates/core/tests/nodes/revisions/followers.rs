@@ -167,8 +167,7 @@ fn a_skipped_task_that_is_cancelled_is_not_taken_along() {
 }
 
 #[test]
-#[should_panic(expected = "the follower waits for the deleted result")]
-fn known_issue_a_followers_deleted_input_from_a_third_plan_is_made_again() {
+fn a_followers_deleted_input_from_a_third_plan_is_made_again() {
     let mut bench = Bench::new();
     bench.link_all();
     let p = bench.submit(0, &meshes("1"));

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
+
 use crate::ids::{PlanId, TaskId};
 use crate::node::inspect::Inspector;
 use crate::plan::{Health, Plan};
@@ -15,8 +17,7 @@ impl Inspector<'_> {
     /// The tasks of these plans that are [`Health::Gone`], [`Health::Lost`] or [`Health::Irreplaceable`].
     /// A lost one that cannot be made again counts as broken.
     pub(super) fn gone_of(&self, plans: &BTreeSet<PlanId>, file: &Plan) -> Vec<(TaskId, Health)> {
-        let is_any_gone = !self.node.storage.releases().known.is_empty()
-            || !self.node.lookup().names_nowhere().is_empty();
+        let is_any_gone = self.may_any_be_gone();
         let plans = plans.iter().take_while(|_| is_any_gone);
         let plans = Vec::from_iter(plans.filter_map(|&id| Some((id, self.plan(id)?))));
         let (mut gone, mut lost) = (BTreeMap::new(), Vec::new());
@@ -25,7 +26,7 @@ impl Inspector<'_> {
                 let can_run = !self.chances.may_strand(block);
                 for task in tasks.map(|index| TaskId { plan: id, index }) {
                     let name = plan.name(task.index);
-                    if self.is_deleted(&name, Self::is_released) {
+                    if self.is_deleted(&name, Self::is_taken_for_released) {
                         gone.extend(can_run.then_some((task, plan)));
                         lost.extend(self.node.lookup().is_nowhere(&name).then_some(task));
                     }
@@ -64,10 +65,64 @@ impl Inspector<'_> {
         let lost = lost.into_iter().map(|task| (task, health(task)));
         irreplaceable.retain(|task| {
             let name = self.plan(task.plan).map(|it| it.name(task.index));
-            name.is_some_and(|name| !self.is_deleted(&name, Self::is_released))
+            name.is_some_and(|name| !self.is_deleted(&name, Self::is_taken_for_released))
         });
         let irreplaceable = irreplaceable.into_iter().map(|task| (task, Health::Irreplaceable));
         irreplaceable.chain(gone.keys().map(|&task| (task, Health::Gone))).chain(lost).collect()
+    }
+
+    fn may_any_be_gone(&self) -> bool {
+        !self.node.storage.releases().known.is_empty()
+            || !self.node.lookup().names_nowhere().is_empty()
+    }
+
+    /// The plans beyond those `found` that could make deleted inputs of the reader again.
+    pub(super) fn makers_of_deleted_inputs(
+        &self,
+        reader: &Plan,
+        found: &BTreeSet<PlanId>,
+        can_be_had: &mut FxHashMap<String, bool>,
+    ) -> BTreeSet<PlanId> {
+        let (plans, mut makers) = (&self.node.plans, BTreeSet::new());
+        let others = || plans.makers_under(reader.inputs_outline().prefixes());
+        if !self.may_any_be_gone() || others().iter().all(|id| found.contains(id)) {
+            return makers;
+        }
+        for input in (0..reader.task_count()).flat_map(|task| reader.inputs(task)) {
+            let is_news = |id: &PlanId| !found.contains(id) && !makers.contains(id);
+            if let Some(maker) = plans.producer_of(&input).map(|it| it.plan).filter(is_news)
+                && self.is_deleted(&input, Self::is_taken_for_released)
+                && self.can_be_had(input, can_be_had)
+            {
+                makers.insert(maker);
+            }
+        }
+        makers
+    }
+
+    /// Whether the name is not deleted, or can be made of such. `known` remembers the answers.
+    fn can_be_had(&self, name: String, known: &mut FxHashMap<String, bool>) -> bool {
+        let mut path = vec![(name.clone(), vec![name])];
+        while let Some((_, inputs)) = path.last_mut() {
+            let Some(input) = inputs.pop() else {
+                path.pop();
+                continue;
+            };
+            let is_there =
+                || !self.is_deleted(&input, Self::may_be_released) || self.is_void(&input);
+            let maker = self.node.plans.producer_of(&input).filter(|_| !known.contains_key(&input));
+            if known.get(&input).copied().unwrap_or_else(is_there) {
+                known.insert(input, true);
+            } else if let Some((task, plan)) = maker.and_then(|it| Some((it, self.plan(it.plan)?)))
+            {
+                known.insert(input.clone(), true);
+                path.push((input, plan.inputs(task.index)));
+            } else {
+                known.extend(path.into_iter().map(|(name, _)| (name, false)));
+                return false;
+            }
+        }
+        true
     }
 
     /// The tasks on which this one is built, at any depth, but for those that were `seen` before.

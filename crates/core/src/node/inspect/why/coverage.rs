@@ -4,7 +4,7 @@
 //! Names travel only with their packs, so a node can tell only of data that it has, or has in its book.
 
 use crate::book::Part;
-use crate::ids::{NameKey, PackId};
+use crate::ids::{NameKey, PackId, TaskId};
 use crate::ledger::task::{Run, TaskCell};
 use crate::node::inspect::Inspector;
 
@@ -22,6 +22,14 @@ impl Inspector<'_> {
     /// Whether it is released, or a release matches it and this node cannot tell which came first.
     pub fn may_be_released(&self, name: &str) -> bool {
         self.coverage(name) != Some(false)
+    }
+
+    /// The same, unless the name is a result whose plan is later than all that those releases reach.
+    pub fn is_taken_for_released(&self, name: &str) -> bool {
+        let begun = |task: TaskId| self.node.cx.ledger.header(task.plan).map(|it| it.submitted);
+        let mut makers = self.node.plans.producers(name).filter_map(begun);
+        let known = &self.node.storage.releases().known;
+        self.coverage(name).unwrap_or_else(|| makers.any(|begun| known.reaches(name, begun)))
     }
 
     fn coverage(&self, name: &str) -> Option<bool> {

@@ -1,5 +1,6 @@
 //! A planner's side of releases: drafting one, and refusing a retry that comes too late.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::horizons::of_known_packs;
@@ -13,6 +14,7 @@ use crate::node::access::StorageMut;
 use crate::node::names::MOST_READS;
 use crate::node::plans::Known;
 use crate::plan::{check_name, check_prefix};
+use crate::time::Millis;
 
 /// The most names in one shard: 24 kB.
 const SHARD_NAMES: usize = 2_000;
@@ -28,16 +30,30 @@ impl StorageMut<'_> {
         names.iter().try_for_each(|name| check_name(name))?;
         self.close_those(|_| true);
         let known = of_known_packs(&self.cx.ledger, self.cx.me);
-        let named = names.chunks(SHARD_NAMES).map(|names| Release {
-            names: names.iter().map(|name| NameKey::of(name)).collect(),
-            ..Release::default()
-        });
-        let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
-        let exact = |release: Release| {
-            let release = Release { horizon: known.release.horizon.clone(), ..release };
+        let exact = |release: Release, matched: &[String]| {
+            let mut release = Release { horizon: known.release.horizon.clone(), ..release };
+            release.reach_plans_until(self.latest_maker_under(matched));
             ExactRelease { base: None, release, unheard: known.unheard.clone() }
         };
-        Ok(named.chain(prefixed).map(exact).collect())
+        let named = names.chunks(SHARD_NAMES).map(|names| {
+            let keys = names.iter().map(|name| NameKey::of(name)).collect();
+            exact(Release { names: keys, ..Release::default() }, names)
+        });
+        let prefixed = (!prefixes.is_empty()).then(|| {
+            exact(Release { prefixes: prefixes.clone(), ..Release::default() }, &prefixes)
+        });
+        Ok(named.chain(prefixed).collect())
+    }
+
+    /// When the latest plan began that may make such names, and has an accepted result.
+    fn latest_maker_under(&self, prefixes: &[String]) -> Option<Millis> {
+        let ledger = &self.cx.ledger;
+        let makers = self.plans.makers_under(prefixes.iter().map(String::as_bytes)).into_iter();
+        let dated = |id| ledger.header(id).map(|it| (it.submitted, it.tasks, id));
+        let mut latest_first = BTreeSet::from_iter(makers.filter_map(dated)).into_iter().rev();
+        let found =
+            latest_first.find(|&(_, tasks, id)| ledger.tasks(id, 0..tasks).any(|it| it.1.closed));
+        found.map(|(begun, ..)| begun)
     }
 
     pub fn publish_release(&mut self, exact: ExactRelease) {
