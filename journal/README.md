@@ -122,6 +122,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The main job, and the shape that it forced](decisions/main-job.md)
 - [The outlook](decisions/outlook.md)
 - [The paths that a task is given](decisions/the-outputs-name.md)
+- [The real API in the simulator](decisions/the-api-in-the-simulator.md)
 - [The simulator and the swarm](decisions/swarm.md)
 - [The state machine is four crates](decisions/four-crates.md)
 - [The status of a revised plan](decisions/status-of-a-revised-plan.md)
@@ -342,6 +343,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
+- [A losing rival's task stayed saved](bugs/outvoted-task-stays-saved.md)
 - [A lost plan stopped every release](bugs/lost-plan-blocks-all-releases.md)
 - [A lost run counted as too large, on the word of an estimate](bugs/lost-run-counts-as-too-large.md)
 - [A mail folder that is moved away is not made again](bugs/moved-outbox-never-made-again.md)

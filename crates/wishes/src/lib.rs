@@ -1,6 +1,8 @@
 //! Model planners call the daemon's own handlers on simulated nodes, under cuts and faults, and judge the answers.
 
-mod model;
+mod client;
+mod episodes;
+pub mod model;
 mod site;
 mod story;
 mod weather;

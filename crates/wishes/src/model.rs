@@ -6,11 +6,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use corvid_core::ids::Hash;
 use corvid_sim::answer;
 
-/// Its result is its label, and then its inputs in brackets.
-#[derive(Clone, Debug, PartialEq)]
+/// Its result follows from its label and the results of its inputs.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Task {
     pub label: String,
     pub inputs: Vec<String>,
+    /// If it has several. No task reads those.
+    pub outputs: Vec<String>,
+}
+
+impl Task {
+    /// The names of its results.
+    pub fn products(&self, name: &str) -> Vec<String> {
+        let outputs = Vec::from_iter(self.outputs.iter().map(|it| format!("{name}/{it}")));
+        if outputs.is_empty() { vec![name.into()] } else { outputs }
+    }
 }
 
 pub type File = BTreeMap<String, Task>;
@@ -26,6 +36,14 @@ pub struct Wishes {
     pub given: BTreeSet<String>,
     /// The fleet has cause to refuse a plan as forked or out of date.
     pub may_be_refused: bool,
+    /// The raw data `gate/N` has been put for each `N` below this. A task that reads a later one cannot run.
+    pub gates: u32,
+    /// The tasks that are surely accepted.
+    pub done: BTreeSet<String>,
+    /// The priorities that were given since all nodes last agreed. `None` where the manual allows several.
+    pub amended: BTreeMap<String, Option<u8>>,
+    /// The results that planners have named by their versions.
+    pub versions: BTreeMap<String, Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +63,7 @@ pub struct Conflicts {
 }
 
 impl Wishes {
-    fn task(&self, name: &str) -> Option<&Task> {
+    pub fn task(&self, name: &str) -> Option<&Task> {
         self.files.values().find_map(|file| file.get(name))
     }
 
@@ -65,16 +83,40 @@ impl Wishes {
         test(name) || inputs.any(|input| self.rests_on(input, test))
     }
 
-    /// Raw data holds its own name.
-    pub fn result(&self, name: &str) -> Hash {
-        let Some(Task { label, inputs }) = self.task(name) else {
-            return Hash::of(name.as_bytes());
+    pub fn closed_gate(&self) -> String {
+        format!("gate/{}", self.gates)
+    }
+
+    /// Whether it is to have a result.
+    pub fn runs(&self, name: &str) -> bool {
+        !self.rests_on(name, &|it| self.is_cancelled(it) || it == self.closed_gate())
+    }
+
+    /// Whether an order for it can race with no run.
+    pub fn is_at_rest(&self, name: &str) -> bool {
+        let waits = |task: &Task| task.inputs.contains(&self.closed_gate());
+        self.done.contains(name) || self.task(name).is_some_and(waits)
+    }
+
+    /// Raw data holds its own name. `output` is the place of one among several, or else empty.
+    pub fn result(&self, name: &str, output: &str) -> Hash {
+        let Some(Task { label, inputs, .. }) = self.task(name) else {
+            return self.versions.get(name).copied().unwrap_or(Hash::of(name.as_bytes()));
         };
-        answer(label, inputs.iter().map(|input| self.result(input)))
+        answer(&format!("{label}{output}"), inputs.iter().map(|input| self.result(input, "")))
+    }
+
+    /// A cancel that came too late counts no more.
+    pub fn finish(&mut self, task: &str) {
+        self.undone.extend(self.standing(task, true));
+        self.done.insert(task.into());
     }
 
     /// Tells whether that changes the task's state.
     pub fn order(&mut self, task: &str, cancels: bool, number: u32) -> bool {
+        if self.done.contains(task) {
+            return false;
+        }
         let changes = self.is_cancelled(task) != cancels;
         self.undone.extend(self.standing(task, !cancels));
         self.orders.insert(Order { task: task.into(), cancels, number });
@@ -89,6 +131,10 @@ impl Wishes {
         let readers = self.files.values().flat_map(|it| it.keys());
         let mut readers = readers.filter(|it| self.rests_on(it, &|name| file.contains_key(name)));
         self.may_be_refused |= readers.any(|task| self.is_cancelled(task));
+        self.done.clear();
+        for (_, priority) in self.amended.iter_mut().filter(|it| file.contains_key(it.0)) {
+            *priority = None;
+        }
         self.give(plan, file);
     }
 
@@ -133,6 +179,13 @@ impl Wishes {
         }
         self.may_be_refused |=
             other.may_be_refused || !self.given.is_empty() && !other.given.is_empty();
+        self.gates = self.gates.max(other.gates);
+        self.done.retain(|it| other.done.contains(it));
+        for (task, priority) in other.amended {
+            self.amended.entry(task).and_modify(|it| *it = None).or_insert(priority);
+        }
+        self.given.extend(other.given.iter().cloned());
+        self.versions.extend(other.versions);
         self.orders.extend(other.orders);
         self.undone.extend(other.undone);
         conflicts

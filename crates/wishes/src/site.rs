@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{TryRecvError, channel};
 
 use bytes::Bytes;
-use corvid_api::{Code, Problem, View};
+use corvid_api::{Code, Problem};
 use corvid_core::Node;
+use corvid_core::fleet::Kind;
 use corvid_core::ids::{NodeId, StartId};
 use corvid_core::io::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
@@ -16,7 +17,6 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
-use serde_json::Value;
 
 /// Longer than any outage, and than the leases that one can leave.
 const PATIENCE: Millis = 72 * HOUR;
@@ -27,7 +27,7 @@ pub type Query<'a> = &'a [(&'a str, &'a str)];
 pub struct Site {
     pub world: Simulation,
     pub dice: SmallRng,
-    /// The two landers come first.
+    /// Those that have not been destroyed.
     pub nodes: Vec<NodeId>,
     pub lines: Vec<String>,
     /// Whether the last call had to be repeated, and so may have taken effect twice.
@@ -76,6 +76,14 @@ impl Site {
 
     pub fn anyone(&mut self) -> NodeId {
         *self.nodes.choose(&mut self.dice).expect("there are nodes")
+    }
+
+    /// They hold until a node's next start.
+    pub fn give_kinds(&mut self, nodes: &[NodeId], kinds: &BTreeMap<String, Kind>) {
+        for node in nodes {
+            self.world.change_kinds(*node, kinds.clone());
+            self.servers.remove(node);
+        }
     }
 
     pub fn pass(&mut self, span: Millis) {
@@ -129,7 +137,7 @@ impl Site {
         let start = self.world.start_of(node).ok_or("the node is down")?;
         let is_new = self.servers.get(&node).is_none_or(|it| it.0 != start);
         if is_new {
-            let fleet = self.world.scenario().fleet.clone();
+            let fleet = self.world.node(node).expect("it is up").inspect(0).fleet().clone().into();
             self.servers.insert(node, (start, self.hall.server(fleet, start)));
         }
         let (server, engine) = (&self.servers[&node].1, &mut Engine(&mut self.world, start));
@@ -138,37 +146,9 @@ impl Site {
         }
         Ok(self.hall.call(server, request, engine))
     }
-
-    pub fn ask<T: DeserializeOwned>(&mut self, node: NodeId, path: &str, query: Query) -> Told<T> {
-        let response = self.call(node, Method::GET, path, query, "")?;
-        Ok(parse::<View<T>>(response.body()).answer)
-    }
-
-    /// A call that goes into the story. A body that is a string is sent as it is.
-    pub fn post<T: DeserializeOwned>(
-        &mut self,
-        node: NodeId,
-        path: &str,
-        query: Query,
-        body: Value,
-    ) -> Told<T> {
-        let (method, text) = match &body {
-            Value::String(text) if path == "data" => (Method::PUT, text.clone()),
-            Value::String(text) => (Method::POST, text.clone()),
-            json => (Method::POST, json.to_string()),
-        };
-        let told = self.call(node, method, path, query, &text).map(Response::into_body);
-        let said = match &told {
-            Ok(body) => String::from_utf8_lossy(body).into_owned(),
-            Err(problem) => format!("{:?}: {problem}", problem.code),
-        };
-        let (node, sent) = (self.name(node), if body.is_string() { "" } else { &text });
-        self.tell(format!("{node} {path} {query:?} {sent} -> {said:.300}"));
-        told.map(|body| parse(&body))
-    }
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> T {
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> T {
     serde_json::from_slice(body).unwrap_or_else(|error| panic!("{error}: {body:?}"))
 }
 

@@ -1,252 +1,137 @@
-use std::collections::{BTreeMap, BTreeSet};
+//! Planners revise, redo, cancel and retry at random, on both sides of cuts, in plans that read each other.
+//! The fleet must then do what the [model](crate::model) wants, or refuse a plan until it is revised once more.
+//!
+//! Each task reads a *gate*, which is raw data that has yet to be put. So the planners decide when it can run.
 
-use corvid_api::{
-    Code, Done, OrderPreview, Ordered, Page, Revised, Revisions, Stored, Submitted, TaskState,
-    View, Why, headers,
-};
+mod acts;
+mod rest;
+
+use std::collections::BTreeSet;
+
 use corvid_core::ids::NodeId;
-use http::Method;
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 
-use crate::model::{Conflicts, File, Task, Wishes};
-use crate::site::{Site, Told};
-
-const GATE: &str = "gate";
+use crate::model::{Conflicts, File, Wishes};
+use crate::site::Site;
 
 pub struct Story {
     pub site: Site,
-    wishes: Wishes,
-    acts: u32,
-    is_gate_open: bool,
+    /// Those of the node that acts.
+    pub wishes: Wishes,
+    pub acts: u32,
+    /// Tasks may name versions of their inputs. No revision can mend those, so none is withdrawn or released.
+    pub names_versions: bool,
+    /// Nothing runs until the last round is over, so forks and orders pile up on open tasks.
+    is_patient: bool,
+    /// The tasks that were accepted in spite of a cancel.
+    pub overtaken: BTreeSet<String>,
+    /// A gate was opened during a cut, so a cancel may have come too late.
+    may_race: bool,
+    /// The results that have been read and found right.
+    read: BTreeSet<String>,
 }
 
 impl Story {
     pub fn new(seed: u64) -> Self {
-        Self { site: Site::new(seed), wishes: Wishes::default(), acts: 0, is_gate_open: false }
+        let mut site = Site::new(seed);
+        let (wishes, acts, overtaken, may_race, read) = Default::default();
+        let names_versions = site.dice.random_bool(0.3);
+        let is_patient = site.dice.random_bool(0.3);
+        Self { site, wishes, acts, names_versions, is_patient, overtaken, may_race, read }
     }
 
     pub fn play(&mut self) {
         self.site.heal();
         for plan in ["p", "q", "r"] {
-            let mut file = File::new();
-            for name in [1, 2, 3].map(|number| format!("{plan}/{number}")) {
-                let task = self.draw_task(&name, &file);
-                file.insert(name, task);
-            }
-            let (node, text) = (self.site.anyone(), self.text(plan, &file));
-            self.site.post::<Submitted>(node, "plans", &[("file", "p.toml")], text.into()).unwrap();
+            let file = self.draw_file(plan);
+            let (node, text) = (self.site.anyone(), self.text(&file));
+            self.site.submit(node, plan, &text);
             self.wishes.give(plan, file);
         }
         self.settle(Conflicts::default());
-        for _ in 0..self.site.dice.random_range(1..=3) {
-            self.round();
+        for _ in 0..self.site.dice.random_range(2..=5) {
+            if self.is_patient {
+                self.round();
+                continue;
+            }
+            match self.site.dice.random_bool(0.15) {
+                true => self.race(),
+                false => self.round(),
+            }
+            if self.site.dice.random_bool(0.3) {
+                self.run_all_but_cancelled();
+            }
+            self.draw_episode();
         }
-        let node = self.site.anyone();
-        self.site.post::<Stored>(node, "data", &[("name", GATE)], GATE.into()).unwrap();
-        self.is_gate_open = true;
-        self.check_results();
+        self.run_all_but_cancelled();
         self.acts += 1;
+        let node = self.site.anyone();
         for (plan, file) in self.wishes.files.clone() {
-            self.site
-                .post::<Ordered>(
-                    node,
-                    "orders",
-                    &[("plan", &plan)],
-                    json!({"tasks": "all", "action": "retry"}),
-                )
-                .unwrap();
+            self.site.order(node, &plan, json!("all"), json!("retry"));
             for task in file.keys() {
                 self.wishes.order(task, false, self.acts);
             }
         }
         self.settle(Conflicts::default());
-        self.round();
-        self.check_results();
+        self.draw_last_episode();
     }
 
-    fn draw_task(&mut self, name: &str, own: &File) -> Task {
-        let names = self.wishes.files.values().chain([own]).flat_map(|file| file.keys().cloned());
-        let earlier =
-            BTreeSet::from_iter(names.filter(|it| **it < *name && !it.ends_with("extra")));
-        let count = self.site.dice.random_range(0..=2);
-        let mut inputs = earlier.into_iter().choose_multiple(&mut self.site.dice, count);
-        inputs.push(GATE.into());
-        Task { label: format!("{name}.{}", self.acts), inputs }
+    pub fn run_all_but_cancelled(&mut self) {
+        let node = self.site.anyone();
+        self.open_gate(node);
+        self.settle(Conflicts::default());
     }
 
-    fn text(&mut self, plan: &str, file: &File) -> String {
-        let blocks = String::from_iter(file.iter().map(|(name, Task { label, inputs })| {
-            self.site.tell(format!("    {label} reads {inputs:?}"));
-            format!("[[tasks]]\nname = '{name}'\nkind = 'work'\nargs = ['{label}']\ninputs = {inputs:?}\nruntime = '1s'\ndeadline = '30h'\noutput_size = '1 kB'\n")
-        }));
-        format!("name = '{plan}'\n{blocks}")
-    }
-
-    fn revise(&mut self, node: NodeId, plan: &str, file: File) {
-        let text = self.text(plan, &file);
-        self.site
-            .post::<Revised>(node, "revisions", &[("plan", plan), ("file", "p.toml")], text.into())
-            .unwrap();
-        self.wishes.revise(plan, file);
-    }
-
+    /// One planner acts, or several that cannot talk.
     fn round(&mut self) {
-        let (base, mut conflicts) = (self.wishes.clone(), Conflicts::default());
         let lose_disk = self.site.around_lost_disk();
-        if self.site.dice.random_bool(0.25) {
-            let node = self.site.anyone();
-            self.act_often(node, &self.site.nodes.clone());
-        } else {
-            let [here, there] = self.site.split();
-            self.act_often(here[0], &here);
-            let theirs = std::mem::replace(&mut self.wishes, base.clone());
-            self.act_often(there[0], &there);
-            conflicts = self.wishes.meet(&base, theirs);
+        let count = *[1, 2, 2, 2, 3].choose(&mut self.site.dice).expect("there is a choice");
+        let (base, mut conflicts) = (self.wishes.clone(), Conflicts::default());
+        let mut all = base.clone();
+        for side in self.site.split_into(count) {
+            self.wishes = base.clone();
+            self.act_often(side[0], &side);
+            let Conflicts { forked, undecided } = all.meet(&base, self.wishes.clone());
+            conflicts.forked.extend(forked);
+            conflicts.undecided.extend(undecided);
         }
+        self.wishes = all;
         self.settle(conflicts);
         lose_disk(&mut self.site);
+        self.site.may_lose_node();
     }
 
-    fn act_often(&mut self, node: NodeId, side: &[NodeId]) {
-        let mut toggled = BTreeSet::new();
-        for _ in 0..self.site.dice.random_range(1..=4) {
-            self.site.trouble(side);
-            self.acts += 1;
-            let files = self.wishes.files.clone();
-            let (plan, mut file) = files.into_iter().choose(&mut self.site.dice).unwrap();
-            let name = file.keys().choose(&mut self.site.dice).unwrap().clone();
-            let (extra, is_redo) = (format!("{plan}/extra"), plan.starts_with('z'));
-            match self.site.dice.random_range(0..10) {
-                0..3 if !self.is_gate_open => self.order(node, &plan, true),
-                3..5 if !self.is_gate_open => self.order(node, &plan, false),
-                0 | 5 => self.redo(node, &plan, &name),
-                draw => {
-                    let toggles = draw == 6 && !is_redo && toggled.insert(extra.clone());
-                    if toggles && file.remove(&extra).is_none() {
-                        file.insert(extra.clone(), self.draw_task(&extra, &File::new()));
-                    }
-                    if !is_redo {
-                        let name = file.keys().choose(&mut self.site.dice).unwrap().clone();
-                        file.insert(name.clone(), self.draw_task(&name, &File::new()));
-                    }
-                    self.revise(node, &plan, file);
-                }
-            }
+    /// One side of a cut cancels a task. The other meanwhile has it accepted, and may revise it.
+    fn race(&mut self) {
+        let is_open = |it: &&String| self.wishes.is_at_rest(it) && !self.wishes.done.contains(*it);
+        let names = ["p", "q", "r"].into_iter().flat_map(|plan| self.wishes.files[plan].keys());
+        let Some(task) = names.filter(is_open).take(3).choose(&mut self.site.dice).cloned() else {
+            return;
+        };
+        let (plan, base, mut sides) = (&task[..1], self.wishes.clone(), self.site.split());
+        sides.sort_by_key(Vec::len);
+        self.acts += 1;
+        self.site.order(sides[0][0], plan, json!({"names": [task]}), json!("cancel"));
+        self.wishes.order(&task, true, self.acts);
+        let theirs = std::mem::replace(&mut self.wishes, base.clone());
+        self.open_gate_in_a_cut(sides[1][0]);
+        if self.site.dice.random() {
+            let file = self.changed(sides[1][0], plan, &task);
+            self.revise(sides[1][0], plan, file);
         }
+        let conflicts = self.wishes.meet(&base, theirs);
+        self.settle(conflicts);
     }
 
-    fn order(&mut self, node: NodeId, plan: &str, cancels: bool) {
-        let (all, count) =
-            (self.wishes.files[plan].keys().cloned(), self.site.dice.random_range(0..=2));
-        let named = all.clone().choose_multiple(&mut self.site.dice, count);
-        let verb = if cancels { "cancel" } else { "retry" };
-        let selection = if named.is_empty() { json!("all") } else { json!({"names": named}) };
-        let tasks = if named.is_empty() { all.collect() } else { named };
-        let changed =
-            tasks.iter().filter(|it| self.wishes.order(it, cancels, self.acts)).count() as u32;
-        if cancels {
-            let dry: View<OrderPreview> = self
-                .site
-                .post(
-                    node,
-                    "orders/preview",
-                    &[("plan", plan)],
-                    json!({"tasks": selection, "actions": [verb]}),
-                )
-                .unwrap();
-            assert_eq!(dry.answer.tasks, changed, "dry");
-        }
-        let done: Ordered = self
-            .site
-            .post(node, "orders", &[("plan", plan)], json!({"tasks": selection, "action": verb}))
-            .unwrap();
-        assert!(done.tasks == changed || self.site.was_repeated, "count {changed}");
-    }
-
-    fn redo(&mut self, node: NodeId, plan: &str, task: &str) {
-        let new = format!("z{:02}", self.acts);
-        let is_replaced =
-            !self.site.ask::<Why>(node, "why", &[("name", task)]).unwrap().successors.is_empty();
-        let is_cancelled = |name: &str| self.wishes.is_cancelled(name);
-        let may_be_stuck = self.wishes.may_be_refused
-            || self.wishes.files[plan].keys().any(|it| self.wishes.rests_on(it, &is_cancelled));
-        match self.site.post::<Submitted>(
-            node,
-            "redo",
-            &[("plan", plan)],
-            json!({"tasks": {"names": [task]}, "name": new}),
-        ) {
-            Ok(_) => self.wishes.redo(plan, task, &new),
-            Err(no) => assert!(
-                may_be_stuck && no.message.contains("would be stuck")
-                    || (is_replaced || task.ends_with("extra"))
-                        && no.message.contains("revise the plan again"),
-                "{no}"
-            ),
-        }
-    }
-
-    fn settle(&mut self, conflicts: Conflicts) {
-        self.site.heal();
-        let node = self.site.anyone();
-        for plan in Vec::from_iter(self.wishes.files.keys().cloned()) {
-            let refusal = self.standing(node, &plan).err();
-            assert!(refusal.is_none() || self.wishes.may_be_refused, "{refusal:?}");
-            let is_silent = refusal.is_none() && conflicts.forked.contains(&plan);
-            assert!(!is_silent, "the fork of {plan} was settled in silence");
-            if refusal.is_some() || conflicts.undecided.contains(&plan) {
-                self.site.tell(format!("{plan} is settled, after {refusal:?}"));
-                self.revise(node, &plan, self.wishes.files[&plan].clone());
-            }
-        }
-        self.site.heal();
-        for node in self.site.nodes.clone() {
-            for (plan, file) in self.wishes.files.clone() {
-                let wanted = file.keys().map(|name| (name.clone(), self.wishes.is_cancelled(name)));
-                let wanted = Ok(BTreeMap::from_iter(wanted));
-                assert_eq!(self.standing(node, &plan), wanted, "which are cancelled, on {node:?}");
-            }
-        }
-        self.wishes.given.clear();
-        self.wishes.may_be_refused = false;
-    }
-
-    fn standing(&mut self, node: NodeId, plan: &str) -> Told<BTreeMap<String, bool>> {
-        self.site
-            .ask::<Revisions>(node, "revisions", &[("plan", plan)])
-            .inspect_err(|no| assert_eq!(no.code, Code::Ambiguous, "{no}"))?;
-        let rows: Page<corvid_api::Task> =
-            self.site.ask(node, "tasks", &[("plan", plan), ("latest", "true")]).unwrap();
-        let mut tasks = BTreeMap::new();
-        for row in rows.rows {
-            let plain = row.name.split('@').next().unwrap();
-            let twin = tasks.insert(plain.into(), row.state == TaskState::Cancelled);
-            assert!(twin.is_none(), "two tasks stand for {plain}");
-        }
-        Ok(tasks)
-    }
-
-    fn check_results(&mut self) {
-        self.site.heal();
-        let (node, wishes) = (self.site.anyone(), &self.wishes);
-        for name in wishes.files.values().flat_map(|it| it.keys()) {
-            let runs = !wishes.rests_on(name, &|it| wishes.is_cancelled(it));
-            let latest: String = self.site.ask(node, "latest", &[("name", name)]).unwrap();
-            let found = self.site.eventually(|site| {
-                site.post::<Done>(node, "data/fetch", &[], json!({"names": [latest]})).unwrap();
-                match site.call(node, Method::GET, "data", &[("name", &latest)], "") {
-                    Ok(got) => Ok(Some(got.headers()[headers::HASH].to_str().unwrap().to_owned())),
-                    Err(no) if runs => Err(no.message),
-                    Err(_) => Ok(None),
-                }
-            });
-            assert_eq!(
-                found,
-                runs.then(|| wishes.result(name).to_string()),
-                "the result of {name}"
-            );
-        }
+    /// The plan's file with another label and other inputs for that task.
+    pub fn changed(&mut self, node: NodeId, plan: &str, task: &str) -> File {
+        self.acts += 1;
+        let mut file = self.wishes.files[plan].clone();
+        let drawn = self.draw_task(node, task, &File::new());
+        let outputs = file.remove(task).map(|it| it.outputs).unwrap_or_default();
+        file.insert(task.into(), crate::model::Task { outputs, ..drawn });
+        file
     }
 }

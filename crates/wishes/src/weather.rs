@@ -1,11 +1,14 @@
 //! Cuts and faults. They fall at random, but leave the model able to tell what a planner's node has heard.
 
+use corvid_api::Done;
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use serde_json::json;
 
+use crate::client::granted;
 use crate::site::Site;
 
 const BPS: u64 = 20_000_000;
@@ -14,16 +17,24 @@ const LONGEST_OUTAGE: Millis = 3 * MINUTE;
 const CALM: Millis = 10 * MINUTE;
 
 impl Site {
-    /// Cuts the fleet in two, at random.
     pub fn split(&mut self) -> [Vec<NodeId>; 2] {
-        let mut here = self.nodes.clone();
-        here.shuffle(&mut self.dice);
-        let there = here.split_off(self.dice.random_range(1..here.len()));
-        self.cut_off(&here);
-        [here, there]
+        self.split_into(2).try_into().expect("there are two")
     }
 
-    pub fn cut_off(&mut self, side: &[NodeId]) {
+    /// Cuts the fleet into so many sides, at random.
+    pub fn split_into(&mut self, count: usize) -> Vec<Vec<NodeId>> {
+        let (mut nodes, mut sides) = (self.nodes.clone(), vec![Vec::new(); count]);
+        nodes.shuffle(&mut self.dice);
+        for (place, node) in nodes.into_iter().enumerate() {
+            sides[if place < count { place } else { self.dice.random_range(0..count) }].push(node);
+        }
+        for side in &sides[1..] {
+            self.cut_off(side);
+        }
+        sides
+    }
+
+    fn cut_off(&mut self, side: &[NodeId]) {
         for other in self.nodes.clone().into_iter().filter(|it| !side.contains(it)) {
             for &node in side {
                 self.world.cut(node, other);
@@ -71,9 +82,27 @@ impl Site {
             self.trouble(&pair);
             self.world.cut(pair[0], pair[1]);
         }
-        self.world.connect_all(&all, BPS);
+        self.link_all();
+    }
+
+    pub fn link_all(&mut self) {
+        self.world.connect_all(&self.nodes, BPS);
         self.pass(CALM);
         self.tell("all have heard all");
+    }
+
+    /// In a fleet of five that is at rest, one may be destroyed and retired.
+    pub fn may_lose_node(&mut self) {
+        if self.nodes.len() < 5 || self.dice.random_bool(0.8) {
+            return;
+        }
+        let lost = self.anyone();
+        self.nodes.retain(|&it| it != lost);
+        self.strike(lost, FaultKind::Destroy);
+        self.pass(CALM);
+        let (node, name) = (self.anyone(), self.name(lost));
+        granted::<Done>(self.post(node, "retirements", &[], json!({"node": name})));
+        self.pass(HOUR);
     }
 
     /// In a fleet at rest, one node may lose its disk, or go back to the one that it had before.

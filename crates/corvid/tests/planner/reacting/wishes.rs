@@ -1,19 +1,18 @@
 //! Planners revise, redo, cancel and retry at random, on both sides of cuts, in plans that read each other.
-//! The fleet must then do what the [`model`] wants, or refuse the plan until it is revised once more.
+//! The fleet must then do what the model wants, or refuse the plan until it is revised once more.
 //!
+//! This plays the commands on real nodes. `corvid_wishes` plays far more, in the simulator.
 //! Until the raw data [`GATE`] is put, no task can run, so no order races with a run.
-
-mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use corvid_wishes::model::{Conflicts, File, Task, Wishes};
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
 
-use self::model::{Conflicts, File, Task, Wishes};
 use super::{block, fleet};
 use crate::support::{Basin, Ran};
 
@@ -44,6 +43,12 @@ fn play(seed: u64) {
     story.retry_all();
     story.round();
     story.check_results();
+}
+
+/// A task's label, and then its inputs in brackets. Raw data holds its own name.
+fn result(wishes: &Wishes, name: &str) -> String {
+    let Some(Task { label, inputs, .. }) = wishes.task(name) else { return name.into() };
+    format!("{label}({})", String::from_iter(inputs.iter().map(|input| result(wishes, input))))
 }
 
 fn tell(line: String) {
@@ -108,7 +113,7 @@ impl Story {
         let count = self.dice.random_range(0..=2);
         let mut inputs = earlier.into_iter().choose_multiple(&mut self.dice, count);
         inputs.push(GATE.into());
-        Task { label: format!("{name}.{}", self.acts), inputs }
+        Task { label: format!("{name}.{}", self.acts), inputs, outputs: Vec::new() }
     }
 
     fn run(&self, node: &str, words: &str) -> Ran {
@@ -126,7 +131,7 @@ impl Story {
     }
 
     fn submit(&self, node: &str, plan: &str, file: &File, options: &str) {
-        let blocks = String::from_iter(file.iter().map(|(name, Task { label, inputs })| {
+        let blocks = String::from_iter(file.iter().map(|(name, Task { label, inputs, .. })| {
             tell(format!("    {label} reads {inputs:?}"));
             let script = format!(r#"out=$1; shift; printf %s "{label}($(cat "$@"))" > "$out""#);
             block(name, &script, &format!("inputs = {inputs:?}"))
@@ -333,7 +338,7 @@ impl Story {
             assert!(got.code == 0 || !is_whole, "{got:?}");
             for name in file.keys() {
                 let found = std::fs::read_to_string(self.basin.path(&format!("{out}/{name}"))).ok();
-                assert_eq!(found, runs(name).then(|| wishes.result(name)), "the result of {name}");
+                assert_eq!(found, runs(name).then(|| result(wishes, name)), "the result of {name}");
             }
         }
     }
