@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::Context;
+use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::guards;
@@ -11,12 +12,14 @@ use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::pack::Lineage;
 use crate::plan::Block;
-use crate::time::{Millis, SECOND};
+use crate::time::{Millis, SECOND, SOL};
 
 /// A task may fail on this many nodes before it is given up on.
 const ATTEMPTS: usize = 3;
 /// A slot that gives less than this makes under 100 MB of results a day.
-const SLIGHT_BYTES_PER_S: u64 = 1000;
+const SLIGHT_BYTES_PER_S: f64 = 1000.0;
+/// Results are slight too if rovers that made nothing else would add this share to their raw data.
+const SLIGHT_SHARE: f64 = 0.25;
 
 impl Context {
     pub fn attempts(&self) -> usize {
@@ -31,8 +34,19 @@ impl Context {
     /// may run it, or its results come too slowly to take much from raw data.
     pub fn is_tied(&self, block: &Block) -> bool {
         let expected = self.ledger.expected(block);
-        expected.output_bytes / SLIGHT_BYTES_PER_S < expected.runtime / SECOND
+        let bytes_per_s = expected.output_bytes as f64 * SECOND as f64 / expected.runtime as f64;
+        bytes_per_s < SLIGHT_BYTES_PER_S
+            || bytes_per_s < SLIGHT_SHARE * self.raw_bytes_a_slot_second()
             || self.hosts(block.demand(&self.fleet)).nth(if block.verify { 2 } else { 1 }).is_none()
+    }
+
+    /// What the rovers say that their instruments make, for each second of their slots at speed 1.
+    fn raw_bytes_a_slot_second(&self) -> f64 {
+        let rovers = self.fleet.nodes.iter().filter(|it| it.role == Role::Rover);
+        let (bytes, power) = rovers.fold((0.0, 0.0), |(bytes, power), it| {
+            (bytes + it.produces_bytes as f64, power + f64::from(it.slots) * it.speed)
+        });
+        bytes / (power * (SOL / SECOND) as f64)
     }
 
     pub fn is_closed(&self, task: TaskId) -> bool {
