@@ -35,7 +35,7 @@ pub struct PackCell {
     pub released: bool,
     /// That keeper had first heard from every node that nothing holds it.
     pub swept: bool,
-    /// A keeper has found that releases cover it, and that it waits only for sweeps which may never end.
+    /// A keeper has found that releases cover it, and that it waits for sweeps or holds which may never end.
     /// This changes no obligation. It only lets nodes put the pack out of mind.
     pub spent: bool,
     /// In the order of their starts. A renewed pack is never spent.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
+use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::node::transport::Transport;
@@ -53,7 +54,8 @@ impl StorageMut<'_> {
             && lot.len() < limits.backlog_packs
             && let Some(pack) = packs.next()
         {
-            let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.released && !cell.spent);
+            let may_go = |cell: &PackCell| cell.spent && self.storage.is_reclaimable(pack);
+            let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.released && !may_go(cell));
             let cell = cell.filter(|cell| cell.kept_by(self.cx.me) && !cell.kept_by(peer));
             let cell = cell.filter(|cell| cramped.iter().any(|&node| cell.kept_by(node)));
             let stored = cell.and_then(|_| shelf.get(pack));

@@ -21,11 +21,15 @@ const SOLS: u64 = 16;
 /// Rover 2 is out of reach from the start. Each sol's tasks read a frame of each of these `rovers`, and
 /// the sol is released during the next.
 fn mission(rovers: &str) -> Simulation {
+    mission_with(rovers, "")
+}
+
+fn mission_with(rovers: &str, more_tasks: &str) -> Simulation {
     let plan = format!(
         "repeat = {{ every = '1 sol', first = 0, last = {} }}\n\
          [[tasks]]\nname = 'mesh/sol-{{sol}}/{{r}}'\neach = {{ r = '{rovers}' }}\nkind = 'work'\n\
          inputs = ['raw/sol-{{sol}}/{{r}}']\nnear = 'rover-{{r}}'\nruntime = '600s'\n\
-         output_size = '1 kB'\ndeadline = '10h'\n",
+         output_size = '1 kB'\ndeadline = '10h'\n{more_tasks}",
         SOLS - 1
     );
     let script = Script::new().silence("6h").rovers(2, "64 GB").landers(3);
@@ -173,6 +177,36 @@ fn released_data_that_waits_for_a_lost_rover_is_repaired() -> Outcome {
 #[test]
 fn what_a_start_loads_is_level_though_every_plan_waits_for_the_lost_rover() -> Outcome {
     assert_level(mission("1..2"))
+}
+
+/// Each sol's map lacks one mesh for good, and so holds the other.
+fn mission_with_holes() -> Simulation {
+    let map = "[[tasks]]\nname = 'map/sol-{sol}'\ninputs = ['mesh/sol-{sol}/{1..2}']\nkind = 'work'\n\
+               runtime = '600s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
+    mission_with("1..2", map)
+}
+
+#[test]
+fn it_is_level_though_every_sol_leaves_a_result_that_is_held_for_good() -> Outcome {
+    assert_level(mission_with_holes())
+}
+
+#[test]
+fn such_a_result_is_repaired_and_read_when_the_missing_frame_comes() -> Outcome {
+    let mut world = mission_with_holes();
+    let [rover, home, ..] = world.ids(PRESENT);
+    live_until(&mut world, 10)?;
+    let pack = world.audit().packs_of("mesh/sol-2/1")[0];
+    let cell = world.node(home).ok_or("down")?.ledger().pack(pack).ok_or("no tokens")?;
+    assert!(cell.spent);
+    let keeper = cell.keepers().find(|&it| it != home).ok_or("no keeper")?;
+    world.inject(keeper, FaultKind::Destroy);
+    world.run_for(SOL)?;
+    assert!(holders(&world, "mesh/sol-2/1") >= 2);
+    world.put_now(rover, "raw/sol-2/2", MB)?;
+    assert!(world.wait_for(SOL, |world| is_final_on(world, home, "map/sol-2"))?);
+    audited(world);
+    Ok(())
 }
 
 /// The gather has one of its two inputs, and that is released. The frame for the other was never taken.

@@ -1,10 +1,12 @@
 //! Leaving a released pack alone while it has a hold that may last for the rest of the mission.
 //!
-//! Every lost frame and every lost node leaves some, and to judge one again reads it from disk.
+//! Every lost frame and every lost node leaves some, and to judge one again reads it from disk. Its
+//! keepers also call it *spent*, or it would keep its whole series in every node's memory.
 
 use std::collections::BTreeMap;
 
 use crate::ids::{NodeId, PackId, PlanId};
+use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::node::storage::holds::may_run;
 use crate::vault::PackSet;
@@ -27,6 +29,13 @@ impl StorageMut<'_> {
         {
             self.storage.releases.held_back.remove(pack);
             self.storage.releases.parked.entry(obstacle).or_default().insert(pack);
+            let is_at_rest = |cell: &PackCell| {
+                self.cx.suspects.is_secure(cell)
+                    && self.storage.custody.is_drained(&self.cx.fleet, cell)
+            };
+            if self.cx.ledger.pack(pack).is_some_and(|cell| !cell.spent && is_at_rest(cell)) {
+                self.cx.ledger.add_to_pack(pack, PackCell { spent: true, ..PackCell::default() });
+            }
         }
     }
 
