@@ -31,6 +31,7 @@ impl Summary<'_> {
             repair_room_bytes: self
                 .storage
                 .room_for(self.cx, Tenant::Repair)
+                .max(self.storage.room_for(self.cx, Tenant::Passing))
                 .saturating_sub(room_bytes),
         }
     }

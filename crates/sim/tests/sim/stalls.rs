@@ -334,8 +334,24 @@ fn saves_beyond_a_rover_with(frames: u32) -> bool {
 
 /// As in seed 1000750102.
 #[test]
-#[should_panic(expected = "raw data is not saved")]
-fn known_issue_raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve() {
+fn raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve() {
     assert!(saves_beyond_a_rover_with(5));
     assert!(saves_beyond_a_rover_with(14), "raw data is not saved");
+}
+
+#[test]
+fn a_rover_with_no_way_onward_lends_its_reserve_to_one_pack_however_often_it_restarts() {
+    let keys = "storage = '1 GB'\nslots = 1\nproduces = '200 MB'";
+    let mut world = Script::new().nodes("rover", 2, keys).start();
+    let rovers = world.ids(["rover-1", "rover-2"]);
+    for (rover, name) in rovers.into_iter().zip(["one", "other"]) {
+        put_many(&mut world, rover, name, 14);
+    }
+    world.connect(rovers[0], rovers[1], FAST);
+    for day in 0..10 {
+        world.run_for(24 * HOUR).unwrap();
+        world.inject(rovers[day % 2], FaultKind::Crash { lasting: MINUTE });
+    }
+    assert_eq!(rovers.map(|rover| world.disk(rover).pack_ids().len()), [15, 15]);
+    audited(world);
 }

@@ -28,6 +28,8 @@ pub struct Custody {
     pub outbound: BTreeSet<PackId>,
     /// Packs that hold an input of many open tasks.
     pub popular: BTreeSet<PackId>,
+    /// Packs that were never saved, and for which this node has taken no token.
+    pub passing: BTreeSet<PackId>,
     pub spare_bytes: u64,
     /// What is spare only for raw data.
     pub stranded_bytes: u64,
@@ -44,6 +46,7 @@ impl Custody {
 
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
+            passing: BTreeSet::new(),
             spare_bytes: 0,
             stranded_bytes: 0,
             undrained_bytes: 0,
@@ -150,6 +153,7 @@ impl StorageMut<'_> {
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
+        self.storage.custody.passing.remove(&pack);
         self.storage.releases.reclaimable.remove(pack);
         if self.storage.releases.last_held.remove(&pack).is_some() {
             self.cx.write(Write::Delete(RecordKey::LastHeld(pack)));
@@ -187,6 +191,10 @@ impl StorageMut<'_> {
         }
 
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
+        _ = match cell.was_saved() || cell.kept_by(me) {
+            true => custody.passing.remove(&pack),
+            false => custody.passing.insert(pack),
+        };
         let drained = custody.is_drained(&self.cx.fleet, &cell);
         let role = self.cx.fleet.role(me);
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
@@ -229,6 +237,15 @@ impl StorageMut<'_> {
         }
     }
 
+    /// Whether this is a rover, and the pack has only ever had one keeper, which is another node in touch.
+    pub(super) fn may_pass(&self, pack: PackId) -> bool {
+        let is_there = |node| {
+            node != self.cx.me && !self.cx.suspects.is_overdue(node) && !self.cx.is_retired(node)
+        };
+        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.was_saved());
+        self.cx.spec().role == Role::Rover && cell.is_some_and(|it| it.keepers().any(is_there))
+    }
+
     /// Takes a token and reports the pack's arrival, as far as either is called for.
     fn speak_for(&mut self, manifest: &Manifest, take_token: bool) -> Shared<PackCell> {
         let me = self.cx.me;
@@ -254,7 +271,13 @@ impl StorageMut<'_> {
         let drained_past = is_secure
             && !relieves
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
-        let is_called = calls(&cell) && (!is_secure || self.has_room_to_keep(manifest.id));
+        let is_optional = || {
+            is_secure
+                || !manifest.label.is_results()
+                    && self.may_pass(manifest.id)
+                    && self.wanted_names(manifest).next().is_none()
+        };
+        let is_called = calls(&cell) && (!is_optional() || self.has_room_to_keep(manifest.id));
         if is_called || take_token && !cell.kept_by(me) && !drained_past {
             // Several landers may relieve a relay at once. If their tokens tied with the archive's, two
             // could push that out, and the pack would set out again. So they and the relay stay below it.

@@ -52,7 +52,9 @@ enum EvictionLevel {
 impl Tenant {
     fn level(self) -> EvictionLevel {
         match self {
-            Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => EvictionLevel::Cached,
+            Self::Guest | Self::GuestResult | Self::Overflow | Self::Passing | Self::Cache => {
+                EvictionLevel::Cached
+            }
             Self::Repair | Self::Asked => EvictionLevel::Needed,
             Self::Output => EvictionLevel::Pinned,
             Self::Instrument => EvictionLevel::Stranded,

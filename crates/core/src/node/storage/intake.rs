@@ -29,6 +29,7 @@ pub struct Incoming {
     custody: bool,
     /// It can be deleted as soon as it is here.
     pub is_cache: bool,
+    pub(super) is_passing: bool,
     /// It has results, or is for this node itself.
     pub(super) is_urgent: bool,
     /// When the fetch began, or when the last one ended.
@@ -50,6 +51,7 @@ impl Incoming {
             from,
             custody,
             is_cache,
+            is_passing: false,
             is_urgent,
             since,
             next,
@@ -131,6 +133,9 @@ impl StorageMut<'_> {
         let room = |tenant| self.storage.room_for(self.cx, tenant);
         let tenant = match self.tenant(&manifest, custody) {
             Tenant::Guest if self.shares_reserve_with(peer) => Tenant::Overflow,
+            Tenant::Guest if repair && bytes > room(Tenant::Repair) && self.may_pass(pack) => {
+                Tenant::Passing
+            }
             Tenant::Guest if repair => Tenant::Repair,
             it @ Tenant::GuestResult if repair && room(Tenant::Repair) > room(it) => Tenant::Repair,
             tenant => tenant,
@@ -185,8 +190,9 @@ impl StorageMut<'_> {
             to_come,
             promised,
             from,
-            custody,
+            custody: custody && tenant != Tenant::Passing,
             is_cache,
+            is_passing: tenant == Tenant::Passing,
             is_urgent,
             since: self.cx.now,
             ..idle
@@ -196,7 +202,7 @@ impl StorageMut<'_> {
     }
 
     fn is_unsaved_guest(&self, pack: PackId, tenant: Tenant) -> bool {
-        matches!(tenant, Tenant::Guest | Tenant::GuestResult | Tenant::Overflow)
+        matches!(tenant, Tenant::Guest | Tenant::GuestResult | Tenant::Overflow | Tenant::Passing)
             && !self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.is_saved(cell))
     }
 
@@ -247,7 +253,11 @@ impl StorageMut<'_> {
         held > 0
             && matches!(
                 tenant,
-                Tenant::Guest | Tenant::GuestResult | Tenant::Repair | Tenant::Overflow
+                Tenant::Guest
+                    | Tenant::GuestResult
+                    | Tenant::Repair
+                    | Tenant::Overflow
+                    | Tenant::Passing
             )
             && !self.cx.ledger.pack(pack).is_some_and(|cell| cell.was_saved() && !cell.saved())
             && bytes.saturating_add(held) > self.storage.room_for(self.cx, tenant)

@@ -57,6 +57,9 @@ pub enum Tenant {
     Cache,
     /// A guest that is short of a copy, or drains from a node that needs the room.
     Repair,
+    /// Raw data that was never saved, and only crosses this rover, which has no room to keep it. It takes
+    /// no token here, so it can go once the next node has it. There is one such pack at a time.
+    Passing,
     /// A dataset that this node has asked for.
     Asked,
     /// A result made here or awaited here.
@@ -252,6 +255,10 @@ impl Storage {
             Tenant::Overflow => {
                 above_guests.min(self.fetch_margin(cx) + cx.spec().storage_bytes / UNSHARED_SHARE)
             }
+            Tenant::Passing if cx.spec().role != Role::Rover || self.is_passage_taken() => {
+                return 0;
+            }
+            Tenant::Passing => return free.saturating_sub(above_guests / 2 + caching).min(share),
             Tenant::Guest => {
                 (above_guests + self.awaited_beyond_reserve(cx)).max(self.kept_for_requests(cx))
             }
@@ -263,6 +270,11 @@ impl Storage {
         };
         // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
         free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2))
+    }
+
+    fn is_passage_taken(&self) -> bool {
+        let mut arriving = self.incoming.values().filter(|it| it.from.is_some());
+        !self.custody.passing.is_empty() || arriving.any(|it| it.is_passing)
     }
 
     /// The stowed packs that may be deleted. No room counts them until they are woken.
