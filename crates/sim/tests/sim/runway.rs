@@ -351,6 +351,83 @@ fn it_still_runs_tasks_whose_results_are_slight() -> Outcome {
     Ok(())
 }
 
+/// The instrument makes 17 kB for each second of the slot.
+#[test]
+fn results_are_slight_if_they_add_little_to_the_raw_data() -> Outcome {
+    let task = |name: &str, size: &str| {
+        format!(
+            "[[tasks]]\nname = '{name}'\nkind = 'work'\ninputs = ['raw/599']\nruntime = '20s'\n\
+             output_size = '{size}'\ndeadline = '20h'\nnear = 'rover-1'\nnodes = ['rover-1', 'rover-2']\n"
+        )
+    };
+    let rover = "storage = '1 GB'\nslots = 1\nproduces = '1.5 GB'";
+    let script = Script::new().silence("4h").nodes("rover", 2, rover).landers(2);
+    let plan = task("mesh", "50 kB") + &task("bulky", "400 kB");
+    let mut world = script.submit("lander-1", &plan).start();
+    outrun_a_steady_link(&mut world)?;
+    world.run_for(HOUR)?;
+    assert_eq!(["mesh", "bulky"].map(|name| world.audit().was_saved(name)), [true, false]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn timely_results_go_to_a_relay_ahead_of_double_copies() -> Outcome {
+    let plan = tasks("class", "80..80", "nodes = ['rover-1', 'rover-2']").replace("2 MB", "2 kB");
+    let mut team = Team::new(Script::new().submit("lander-2", &plan));
+    team.play(82, [13, 13])?;
+    assert!(team.world.disk(team.lander).has_item("class/80/0/0"));
+    audited(team.world);
+    Ok(())
+}
+
+/// Both rovers are nearly full. Each keeps so many of the first one's frames, and the rest are its own.
+fn pressed_team(doubles: u32) -> Result<Team, Box<dyn std::error::Error>> {
+    let mut team = Team::new(Script::new());
+    let [one, other] = team.rovers;
+    for k in 0..130 {
+        team.world.put_now(one, &format!("raw/{k}"), 5 * MB)?;
+        if k >= doubles {
+            team.world.cut(one, other);
+            team.world.put_now(other, &format!("other/{k}"), 5 * MB)?;
+        }
+        team.world.run_for(2 * MINUTE)?;
+    }
+    meet(&mut team.world, one, other, 10)?;
+    Ok(team)
+}
+
+/// A contact that carries about so many megabytes.
+fn meet(world: &mut Simulation, rover: NodeId, peer: NodeId, megabytes: u64) -> Outcome {
+    world.connect(rover, peer, 1_000_000);
+    world.run_for((8 * megabytes + 4) * SECOND)?;
+    world.cut(rover, peer);
+    Ok(world.run_for(MINUTE)?)
+}
+
+#[test]
+fn a_pack_that_one_keeper_began_to_send_is_finished_by_the_other() -> Outcome {
+    let Team { mut world, rovers, lander, .. } = pressed_team(120)?;
+    meet(&mut world, rovers[0], lander, 3)?;
+    meet(&mut world, rovers[1], lander, 8)?;
+    assert_eq!(world.disk(lander).good_packs().len(), 2);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_pack_that_is_begun_on_one_link_out_is_not_begun_again_on_another() -> Outcome {
+    let Team { mut world, rovers: [rover, _], lander, .. } = pressed_team(1)?;
+    let [other] = world.ids(["lander-2"]);
+    meet(&mut world, rover, lander, 3)?;
+    meet(&mut world, rover, other, 12)?;
+    assert!(!world.disk(other).has_item("raw/0"));
+    meet(&mut world, rover, lander, 3)?;
+    assert!(world.disk(lander).has_item("raw/0"));
+    audited(world);
+    Ok(())
+}
+
 #[test]
 fn a_team_with_a_runway_saves_until_room_gets_scarce_and_the_rest_later() -> Outcome {
     let mut team = Team::new(Script::new());

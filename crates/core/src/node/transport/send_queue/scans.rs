@@ -51,7 +51,7 @@ impl Scans {
         self.cut.insert(pack, peer);
     }
 
-    pub fn note_stored(&mut self, peer: NodeId, pack: PackId) {
+    pub fn note_no_part(&mut self, peer: NodeId, pack: PackId) {
         if self.begun_by(pack) == Some(peer) {
             self.cut.remove(&pack);
         }

@@ -292,8 +292,15 @@ impl TransportMut<'_> {
             if lacks && self.storage.custody().popular.contains(&pack) {
                 send_queue.consider(pack);
             }
-            // If it has a use for this one after all, it may have for the others too.
             let scans = &mut self.transport.shipping.scans;
+            // The peer's word also covers what an earlier start began, or another holder.
+            if holding == Holding::Manifest {
+                scans.note_cut(from, pack);
+                send_queue.consider(pack);
+            } else if holding == Holding::Nothing {
+                scans.note_no_part(from, pack);
+            }
+            // If it has a use for this one after all, it may have for the others too.
             if lacks && scans.is_passed_over(from)(pack) {
                 for pack in scans.take_passed_over(from) {
                     send_queue.consider(pack);
@@ -324,7 +331,7 @@ impl TransportMut<'_> {
             self.reconsider(pack);
         }
         let Outcome::Stored { cell, .. } = outcome else { return false };
-        self.transport.shipping.scans.note_stored(from, pack);
+        self.transport.shipping.scans.note_no_part(from, pack);
         self.transport.shipping.transfer_records.add_holder(pack, from);
         self.cx.ledger.add_to_pack(pack, cell);
         true
