@@ -183,6 +183,7 @@ class Outlook(TypedDict):
     limits: list[Loss]
     doubts: list[Loss]
     awaiting_inputs: int
+    more_if_ahead: int
 
 
 class OtherPlan(TypedDict):

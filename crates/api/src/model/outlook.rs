@@ -22,6 +22,9 @@ pub struct Outlook {
     pub doubts: Vec<Loss>,
     /// Tasks whose holder is idle for want of their inputs. They may still be expected on time.
     pub awaiting_inputs: u32,
+    /// Of a plan that is only checked, how many more would be on time if every node had it before it begins.
+    #[serde(default)]
+    pub more_if_ahead: u32,
 }
 
 /// How many tasks are expected to be accepted at home by their deadline, with those that were.

@@ -196,6 +196,21 @@ fn a_dead_holder_is_named_and_so_is_one_that_never_heard_of_the_plan() {
 }
 
 #[test]
+fn check_says_what_an_earlier_submission_would_gain() {
+    let basin = Basin::of(2);
+    let block = "name = 't/{1..100}'\nkind = 'copy'\ninputs = ['raw/r2/a']\nnear = 'r2'";
+    let estimates = "runtime = '3m'\noutput_size = '1 B'\ndeadline = '4h'";
+    basin.write("now.toml", format!("name = 'p'\n[[tasks]]\n{block}\n{estimates}"));
+    let check = |contact: &str| {
+        basin.write("f.csv", format!("start,end,a,b,rate\n{contact},r1,r2,10000000\n"));
+        basin.run("r1", "check now.toml --forecast f.csv --from r1").exits(0)
+    };
+    // The holder hears of the plan with ten minutes left.
+    check("13800,14400").says("more tasks would be on time; give the plan a `start`");
+    assert!(!check("0,14400").mentions("if ahead"));
+}
+
+#[test]
 fn a_home_that_cannot_tell_says_so_and_why() {
     let node = |name, role, slots| {
         format!("[[node]]\nname = '{name}'\nrole = '{role}'\nstorage = '1 GB'\nslots = {slots}\n")

@@ -27,7 +27,7 @@ use super::{Api, orders, repeats};
 const BLOCKS_LISTED: usize = 100;
 const NODES_LISTED: usize = 5;
 const OTHERS_LISTED: usize = 10;
-/// A change of less than this share of another plan's tasks is not listed.
+/// A change of less than this share of a plan's tasks is not told.
 const NOISE: f64 = 0.005;
 const MOST_ACTIONS: usize = 8;
 
@@ -175,7 +175,7 @@ fn union(a: &[Range<u32>], b: &[Range<u32>]) -> Vec<Range<u32>> {
 /// What a node knows that bears on a plan which it has not been given.
 pub struct PlanPreview {
     plan: Arc<Plan>,
-    inquiries: [Inquiry; 2],
+    inquiries: [Inquiry; 3],
     peers: Peers,
 }
 
@@ -189,10 +189,13 @@ impl PlanPreview {
     }
 
     pub fn answer(self) -> (model::Outlook, Vec<OtherPlan>) {
-        let pair = self.inquiries.map(Inquiry::answer);
-        let outlook = describe(&self.peers, &Lineup(vec![(0, &self.plan)]), &pair[1]);
+        let [without, with, ahead] = self.inquiries.map(Inquiry::answer);
+        let outlook = describe(&self.peers, &Lineup(vec![(0, &self.plan)]), &with);
+        let gain = ahead.all.on_time - with.all.on_time;
+        let more_if_ahead = if gain > with.all.tasks * NOISE { whole(gain) } else { 0 };
         // Nobody has looked for its inputs yet.
-        (model::Outlook { awaiting_inputs: 0, ..outlook }, others(&[pair], &[]))
+        let outlook = model::Outlook { awaiting_inputs: 0, more_if_ahead, ..outlook };
+        (outlook, others(&[[without, with]], &[]))
     }
 }
 
@@ -288,6 +291,7 @@ fn describe(peers: &Peers, plan: &Lineup, outlook: &Outlook) -> model::Outlook {
         limits,
         doubts,
         awaiting_inputs: outlook.awaiting_inputs,
+        more_if_ahead: 0,
     }
 }
 

@@ -50,6 +50,8 @@ pub(super) struct Subject<'a> {
     pub stuck: &'a [Range<u32>],
     /// The tasks that are asked about, if not all. The others still compete for the slots.
     pub asked: Option<&'a [Range<u32>]>,
+    /// Every node is supposed to have had the plan before it begins.
+    pub is_known_ahead: bool,
 }
 
 impl Subject<'_> {
@@ -143,7 +145,15 @@ impl<'a> Inspector<'a> {
         let known = self.node.plans.get(&id)?;
         let runs = self.node.cx.ledger.tasks(id, 0..known.header.tasks);
         let runs = runs.map(|(tasks, cell)| (tasks, &**cell)).collect();
-        Some(Subject { id: Some(id), known, runs, loans: &known.loans, stuck: &[], asked: None })
+        Some(Subject {
+            id: Some(id),
+            known,
+            runs,
+            loans: &known.loans,
+            stuck: &[],
+            asked: None,
+            is_known_ahead: false,
+        })
     }
 
     /// The other plans that want slots. One that dozes has had nothing to run for a while.
@@ -289,7 +299,7 @@ impl<'a> Inspector<'a> {
                             ..model.lane
                         };
                         let unaware =
-                            step != NextStep::Trip && self.may_be_unaware(view, node, known);
+                            step != NextStep::Trip && self.may_be_unaware(view, node, subject);
                         let is_put_off = step != NextStep::Trip
                             && is_short(node)
                             && may_be_put_off(view.fleet, view.now, lane.urgency, *is_tied);
@@ -419,10 +429,12 @@ impl<'a> Inspector<'a> {
     }
 
     /// The later repeats of a standing plan are handed out long before they begin.
-    fn may_be_unaware(&self, view: &View<'_>, node: NodeId, known: &Known) -> bool {
+    fn may_be_unaware(&self, view: &View<'_>, node: NodeId, subject: &Subject<'_>) -> bool {
+        let known = subject.known;
         let is_later = known.plan.def().repeat().is_some_and(|it| it.number > it.first);
         let age = view.now.saturating_sub(known.header.submitted);
         !is_later
+            && !subject.is_known_ahead
             && self.is_away(node)
             && self.heard(node).unwrap_or(view.silence(node)) + SECOND >= age
     }

@@ -13,9 +13,10 @@ use crate::node::plans::{Amendment, Known, Loans, Need};
 use crate::plan::Plan;
 
 impl Inspector<'_> {
-    /// Inquiries as things are, and as if the plan were submitted here now. Of a standing plan, that is
-    /// its first repeat. `stuck` are the sorted ranges of its tasks that [would be](Self::state_if_submitted).
-    pub fn preview_plan(&self, plan: Arc<Plan>, stuck: &[Range<u32>]) -> Option<[Inquiry; 2]> {
+    /// Inquiries as things are, as if the plan were submitted here now, and as if every node had it
+    /// already. Of a standing plan, that is its first repeat.
+    /// `stuck` are the sorted ranges of its tasks that [would be](Self::state_if_submitted).
+    pub fn preview_plan(&self, plan: Arc<Plan>, stuck: &[Range<u32>]) -> Option<[Inquiry; 3]> {
         let (node, now) = (self.node, self.mission_time());
         let home = plan.def().home().unwrap_or(node.cx.me);
         let header = Header {
@@ -35,9 +36,21 @@ impl Inspector<'_> {
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {
             (block.tasks.clone(), Need { priority: block.urgent_priority, ..Need::NONE })
         }));
-        let own = Subject { id: None, known: &known, runs, loans: &loans, stuck, asked: None };
+        let own = Subject {
+            id: None,
+            known: &known,
+            runs,
+            loans: &loans,
+            stuck,
+            asked: None,
+            is_known_ahead: false,
+        };
         let rivals = self.rivals(None);
-        Some([self.inquire_about(None, &rivals)?, self.inquire_about(Some(&own), &rivals)?])
+        Some([
+            self.inquire_about(None, &rivals)?,
+            self.inquire_about(Some(&own), &rivals)?,
+            self.inquire_about(Some(&Subject { is_known_ahead: true, ..own }), &rivals)?,
+        ])
     }
 
     /// The same for orders, given the plan's state as it is and as [`PlanState::suppose`] leaves it.

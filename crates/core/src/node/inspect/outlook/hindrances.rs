@@ -90,7 +90,7 @@ impl Inspector<'_> {
     pub(super) fn arrival(&self, view: &View<'_>, subject: &Subject<'_>) -> Arrival {
         let (cx, known) = (&self.node.cx, subject.known);
         let has_slots = |node| view.fleet.node(node).slots > 0;
-        let has_it = |node| has_slots(node) && !self.may_be_unaware(view, node, known);
+        let has_it = |node| has_slots(node) && !self.may_be_unaware(view, node, subject);
         if view.fleet.ids().any(has_it) || !view.fleet.ids().any(has_slots) {
             return Arrival::At(0);
         }
