@@ -237,11 +237,9 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Whether this is a rover, and the pack has only ever had one keeper, which is another node in touch.
+    /// Whether this is a rover, and the pack has only ever had one keeper, which is another node.
     pub(super) fn may_pass(&self, pack: PackId) -> bool {
-        let is_there = |node| {
-            node != self.cx.me && !self.cx.suspects.is_overdue(node) && !self.cx.is_retired(node)
-        };
+        let is_there = |node| node != self.cx.me && !self.cx.is_retired(node);
         let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.was_saved());
         self.cx.spec().role == Role::Rover && cell.is_some_and(|it| it.keepers().any(is_there))
     }
@@ -271,13 +269,13 @@ impl StorageMut<'_> {
         let drained_past = is_secure
             && !relieves
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
-        let is_optional = || {
-            is_secure
-                || !manifest.label.is_results()
-                    && self.may_pass(manifest.id)
-                    && self.wanted_names(manifest).next().is_none()
-        };
-        let is_called = calls(&cell) && (!is_optional() || self.has_room_to_keep(manifest.id));
+        let is_passing = !manifest.label.is_results()
+            && self.may_pass(manifest.id)
+            && self.wanted_names(manifest).next().is_none()
+            // A start has yet to count what else is on its disk.
+            && !(self.cx.has_recovered() && self.has_room_to_keep(manifest.id));
+        let is_called =
+            calls(&cell) && !is_passing && (!is_secure || self.has_room_to_keep(manifest.id));
         if is_called || take_token && !cell.kept_by(me) && !drained_past {
             // Several landers may relieve a relay at once. If their tokens tied with the archive's, two
             // could push that out, and the pack would set out again. So they and the relay stay below it.

@@ -56,6 +56,11 @@ impl StorageMut<'_> {
         }
     }
 
+    /// Whether a hold on the pack may never end, so that it is enough for its keepers to have it.
+    pub(in crate::node::storage) fn is_held_for_good(&self, pack: PackId) -> bool {
+        self.obstacle_of(pack).is_some()
+    }
+
     fn obstacle_of(&self, pack: PackId) -> Option<Obstacle> {
         let (manifest, cell) =
             (&self.storage.shelf.get(pack)?.manifest, self.cx.ledger.pack(pack)?);

@@ -85,9 +85,11 @@ impl StorageMut<'_> {
         for pack in turn {
             self.review_pack(pack, false);
             let stored = self.storage.shelf.in_memory(pack).filter(|it| it.spare);
-            if let Some(stored) =
-                stored.filter(|it| !self.is_held(&it.manifest, &Hold::OF_THE_DATA))
-            {
+            let holds: &[_] = match self.is_held_for_good(pack) {
+                true => &[Hold::Verdict, Hold::Pin, Hold::Duty],
+                false => &Hold::OF_THE_DATA,
+            };
+            if let Some(stored) = stored.filter(|it| !self.is_held(&it.manifest, holds)) {
                 let used = stored.usage.arrived.max(stored.usage.last_read);
                 if self.cx.now < used + STOWED_AFTER
                     || self.work.slots().reads(pack)
