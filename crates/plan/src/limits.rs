@@ -32,6 +32,8 @@ pub struct SizeLimits {
     pub step_tasks: u32,
     /// Finished work leaves memory once its plan is this old.
     pub filed_after: Millis,
+    /// Repeats are made this far ahead, which outlasts a storm, or as far as a longer `silence`.
+    pub repeats_ahead: Millis,
 }
 
 impl SizeLimits {
@@ -47,6 +49,7 @@ impl SizeLimits {
         backlog_packs: 256,
         step_tasks: 50_000,
         filed_after: 2 * SOL,
+        repeats_ahead: 7 * SOL,
     };
 }
 

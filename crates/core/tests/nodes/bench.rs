@@ -114,7 +114,8 @@ impl Bench {
             is_sound: Some(true),
             slow_jobs,
             unsure,
-            limits: SizeLimits::REAL,
+            // A test reaches a repeat that has yet to be made in three sols.
+            limits: SizeLimits { repeats_ahead: 48 * HOUR, ..SizeLimits::REAL },
             starts: 0,
         };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();

@@ -352,5 +352,6 @@ fn small_limits(dice: &mut Dice) -> SizeLimits {
         backlog_packs: dice.pick(&[2, 8]),
         step_tasks: dice.pick(&[3, 100]),
         filed_after: MINUTE,
+        repeats_ahead: MINUTE,
     }
 }

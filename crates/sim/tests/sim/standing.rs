@@ -6,18 +6,25 @@ mod timing;
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order};
+use corvid_core::limits::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_formats::{Source, parse_plan};
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
 
 const FRAMES: u64 = 4;
 const TEAM: [&str; 2] = ["rover-3", "rover-4"];
 
-/// `plan-0` meshes the frames that rover-4 takes in the first hour of each sol. All nodes are linked.
+/// With repeats only two days ahead, so that a test soon reaches one that has yet to be made.
 fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
+    let limits = SizeLimits { repeats_ahead: 48 * HOUR, ..SizeLimits::REAL };
+    survey_with(limits, repeat, deadline, blocks)
+}
+
+/// `plan-0` meshes the frames that rover-4 takes in the first hour of each sol. All nodes are linked.
+fn survey_with(limits: SizeLimits, repeat: &str, deadline: &str, blocks: &str) -> Simulation {
     let plan = format!(
         "repeat = {{ every = '1 sol', {repeat} }}\n\
          [[tasks]]\nname = 'mesh/sol-{{sol}}/{{i}}'\neach = {{ i = '1..{FRAMES}' }}\nkind = 'work'\n\
@@ -32,7 +39,7 @@ fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
              each = {{ i = '1..{FRAMES}' }}\nfrom = '{from}s'\nto = '{to}s'"
         ));
     }
-    let mut world = script.with(blocks).start();
+    let mut world = script.with(blocks).start_with(Options { limits, ..Options::default() });
     world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
     world
 }
@@ -74,12 +81,24 @@ fn a_team_that_is_cut_off_when_a_repeat_begins_runs_it_all_the_same() -> Outcome
 }
 
 #[test]
-fn nodes_hold_only_the_repeats_of_the_next_two_days_however_many_there_will_be() -> Outcome {
-    for (repeat, known) in [("last = 1", 2), ("last = 4000000", 3), ("", 3)] {
-        let mut world = survey(repeat, "20h", "");
+fn so_does_one_that_has_been_cut_off_for_six_sols() -> Outcome {
+    let mut world = survey_with(SizeLimits::REAL, "", "20h", "");
+    let team = world.ids(TEAM);
+    world.run_until(HOUR)?;
+    set_cut(&mut world, &team, true);
+    world.run_until(6 * SOL + 2 * HOUR)?;
+    assert!((1..=FRAMES).all(|i| world.audit().was_saved(&format!("mesh/sol-6/{i}"))));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn nodes_hold_only_the_repeats_of_the_next_week_however_many_there_will_be() -> Outcome {
+    for (repeat, known) in [("last = 1", 2), ("last = 4000000", 8), ("", 8)] {
+        let mut world = survey_with(SizeLimits::REAL, repeat, "20h", "");
         world.run_until(5 * HOUR)?;
         let [rover] = world.ids(["rover-1"]);
-        assert_eq!(plans(&world, rover), ["plan-0-0", "plan-0-1", "plan-0-2"][..known]);
+        assert_eq!(plans(&world, rover), Vec::from_iter((0..known).map(|n| format!("plan-0-{n}"))));
     }
     Ok(())
 }

@@ -30,8 +30,7 @@ use crate::plan::{NextRepeat, Plan, PlanDef, Renewal, Repeat, StandingId};
 use crate::record::Undated;
 use crate::time::{MINUTE, Millis, SECOND};
 
-/// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
-/// than this many.
+/// No more repeats than this are made ahead.
 const MOST_AHEAD: u64 = 48;
 /// Another home makes a repeat once only one part in this many of that time is left.
 const STAND_IN_SHARE: u64 = 4;
@@ -419,7 +418,8 @@ impl PlansMut<'_> {
     fn time_ahead(&self, repeat: PlanId) -> Option<Millis> {
         let known = self.plans.get(&repeat)?;
         let &Repeat { period, standing, .. } = known.plan.def().repeat()?;
-        let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
+        let lead = self.cx.limits.repeats_ahead.max(self.cx.fleet.silence);
+        let ahead = lead.min(period.saturating_mul(MOST_AHEAD)).max(period);
         if known.home == self.cx.me {
             return Some(if self.plans.standing.undated.contains_key(&standing) {
                 0
