@@ -409,8 +409,10 @@ fn meet(world: &mut Simulation, rover: NodeId, peer: NodeId, megabytes: u64) -> 
 fn a_pack_that_one_keeper_began_to_send_is_finished_by_the_other() -> Outcome {
     let Team { mut world, rovers, lander, .. } = pressed_team(120)?;
     meet(&mut world, rovers[0], lander, 3)?;
-    meet(&mut world, rovers[1], lander, 8)?;
-    assert_eq!(world.disk(lander).good_packs().len(), 2);
+    let [begun] = world.disk(lander).pack_ids()[..] else { panic!("one pack is begun") };
+    assert!(!world.disk(lander).has_whole(begun));
+    meet(&mut world, rovers[1], lander, 18)?;
+    assert!(world.disk(lander).has_whole(begun));
     audited(world);
     Ok(())
 }
