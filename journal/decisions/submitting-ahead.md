@@ -30,6 +30,19 @@ Simulated `tactical`, with a first hour in which every rover meets the home, and
 So `start` gains what the arithmetic did, and no more. Deliveries on time rose from 97.1% to 99.4% of those with a path, on the first two seeds.
 All shared inputs of that regime are popular, so fetching ahead has only its test: a rover that is cut off before the start runs its tasks, and without it runs none.
 
+## A week's lead for repeats
+
+Repeats were made as far ahead as the `silence`, which a storm outlasts. The case is `--regime storm --rovers 20 --sols 8 --groups 10 --grain 20`, with the first sol's plan as a standing plan.
+
+| Seed | On time, two days ahead | Seven sols ahead | Frames refused |
+| --- | --: | --: | --- |
+| 9201 | 14,236 | 15,253 | 0 and 0 |
+| 9202 | 13,243 | 14,246 | 131 and 184 |
+
+The second column also has the rules of [what a short team sends](what-a-short-team-sends.md). **The gain has a price on a rover that fills up in the storm:** it now makes results there, which take room from its frames.
+
+`check` asks its model a third time, as if every node had the plan, and prints the difference. That figure was not compared with simulated runs.
+
 ## A mistake
 
 A scenario's record of a plan had one time, which became the start. So a scenario could not cancel a plan between its submission and its start, and the swarm's generator panicked. It now has both.

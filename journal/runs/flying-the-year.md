@@ -20,7 +20,7 @@ One place did count on the dead: every later repeat kept the lander as a home, s
 | Run | 93.4%, 82.4% | 540 | 3.1 s | 1.8 MB |
 
 The two heaps were weighed at different times after a start. A mesh is a twentieth of its frame. So 43 frames, or 0.2% of all, would buy seven points.
-The rule stays, because raw data cannot be had again. A fleet that values results more has no setting for that.
+The rule has since been [kept for bulky results only](../decisions/what-a-short-team-sends.md).
 
 The ceiling takes links for unlimited, and counts the tasks of frames that are refused. `tools/flow_bound.py` finds that no frame need be refused in 120 sols,
 and 948 of 23,571 GB in 669, which is 4,626 frames. Each costs at least its mesh and a tenth of a hazard map.
@@ -65,6 +65,25 @@ Of 114,990 raw items it refused 6,912, or 6.0%, where the flow bound requires 4.
 - **Memory** grows by about 5 kB a sol on a rover, 6 on a lander and 16 on an archive until then. Before, it was about 55.
 - **Once frames are refused, state grows again.** Work that is put off stays open. And the likely cause of the growing folds, which was not traced:
   a refused frame leaves a hazard map that never runs, which holds nine meshes for good, so their series is never spent.
+
+## Why state grows once frames are refused
+
+This was traced in a year of 200 sols that loses its lander in the second, by listing the cells that a lander still had in memory at sol 80. A series leaves memory only when all its packs are deleted or spent,
+and a rover that is off each night starts one a sol. About 50 series of each team's belong to the last ten sols.
+
+| What keeps a series | Series | State |
+| --- | --: | --- |
+| Frames that are still on a rover. The backlog leaves in no order, so a few stay for 40 sols | 131 | Bounded |
+| Frames that have landed, but were unsaved when their sol was released. A release leaves those out, and nobody gives it again | 102 | **Grows, and is not fixed** |
+| Results that the lost home awaits | 98 | Fixed |
+| Meshes that a hazard map holds for good, since one frame was refused | Up to 107, with the last ten sols | Fixed |
+
+The last two are now *spent*, which changes no obligation. The first form of that made a run half as fast: the home's own copies of such packs were woken, found held and stowed again, without end.
+They are now deleted under the usual two acknowledgments, like other spent copies.
+
+The second is data that is truly unreleased, and a planner may not have seen it. To file its series, a release would have to name filed starts without reading them, which takes a new field on their cards.
+In profiles near sols 65 and 100, what had grown was judging releases (2% to 3 or 8%), weighing packs (6% to 10%), and an archive's repairs while it misses the other (12% in the second).
+The first and last follow the packs that are unreleased or held.
 
 ## 669 sols of 10 nodes
 

@@ -11,6 +11,10 @@ impl Summary<'_> {
         let held = self.storage.room_held_for_repairs(self.cx, self.transport);
         let room_bytes = self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(held);
         let least = self.storage.least_room(self.cx);
+        let passing_bytes = match self.transport.has_way_onward(self.cx) {
+            true => self.storage.room_for(self.cx, Tenant::Passing),
+            false => 0,
+        };
         Load {
             slots: if self.work.is_stalled(self.cx, self.storage) {
                 0
@@ -31,7 +35,7 @@ impl Summary<'_> {
             repair_room_bytes: self
                 .storage
                 .room_for(self.cx, Tenant::Repair)
-                .max(self.storage.room_for(self.cx, Tenant::Passing))
+                .max(passing_bytes)
                 .saturating_sub(room_bytes),
         }
     }

@@ -91,7 +91,7 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
     for NodeStatus { node, runway_s, .. } in short {
         text.line(format!(
             "{node} is short of links, and may refuse raw data in {}; it leaves tasks below \
-             priority 9 to other nodes",
+             priority 9 with bulky results to other nodes",
             words::span(runway_s.unwrap_or_default())
         ));
     }

@@ -474,7 +474,7 @@ fn a_day_shows_a_shortage_that_follows_the_loss_of_a_lander() -> Outcome {
         let [third] = team.world.ids(["lander-3"]);
         team.world.connect(team.lander, third, FAST);
         // The backlog grows slowly for days, which is no guide to what follows.
-        team.play(90, [19, 19])?;
+        team.play(120, [19, 19])?;
         if is_lost {
             team.world.inject(third, FaultKind::Crash { lasting: 40 * HOUR });
         }

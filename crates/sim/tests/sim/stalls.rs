@@ -340,18 +340,28 @@ fn raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve() {
 }
 
 #[test]
-fn a_rover_with_no_way_onward_lends_its_reserve_to_one_pack_however_often_it_restarts() {
-    let keys = "storage = '1 GB'\nslots = 1\nproduces = '200 MB'";
-    let mut world = Script::new().nodes("rover", 2, keys).start();
-    let rovers = world.ids(["rover-1", "rover-2"]);
-    for (rover, name) in rovers.into_iter().zip(["one", "other"]) {
-        put_many(&mut world, rover, name, 14);
-    }
-    world.connect(rovers[0], rovers[1], FAST);
-    for day in 0..10 {
+fn a_rover_whose_way_onward_ends_has_lent_its_reserve_to_one_pack_however_often_it_restarts() {
+    let last = "[[node]]\nname = 'hauler'\nrole = 'rover'\nstorage = '64 GB'\nslots = 1";
+    let keys = format!("storage = '1 GB'\nslots = 1\nproduces = '200 MB'\n{last}");
+    let mut world = Script::new().nodes("rover", 2, &keys).start();
+    let [far, middle, roomy] = world.ids(["rover-1", "rover-2", "hauler"]);
+    let names = put_many(&mut world, far, "far", 14);
+    put_many(&mut world, middle, "own", 14);
+    let packs = |world: &Simulation| [far, middle].map(|it| world.disk(it).pack_ids().len());
+    world.connect(far, middle, FAST);
+    world.run_for(72 * HOUR).unwrap();
+    assert_eq!(packs(&world), [14, 14]);
+
+    world.cut(far, middle);
+    world.connect(middle, roomy, FAST);
+    world.run_for(HOUR).unwrap();
+    world.cut(middle, roomy);
+    world.connect(far, middle, FAST);
+    for _ in 0..3 {
         world.run_for(24 * HOUR).unwrap();
-        world.inject(rovers[day % 2], FaultKind::Crash { lasting: MINUTE });
+        world.inject(middle, FaultKind::Crash { lasting: MINUTE });
     }
-    assert_eq!(rovers.map(|rover| world.disk(rover).pack_ids().len()), [15, 15]);
+    assert_eq!(packs(&world), [14, 15]);
+    assert!(!names.iter().any(|it| world.audit().was_saved(it)), "it took a token");
     audited(world);
 }

@@ -44,7 +44,7 @@ pub struct NodeStatus {
     /// How long until it must refuse raw data. Only a rover whose backlog has grown for days has one.
     #[serde(default)]
     pub runway_s: Option<f64>,
-    /// Its runway is so short that it leaves tasks below priority 9 to other nodes.
+    /// Its runway is so short that it leaves tasks below priority 9 with bulky results to other nodes.
     #[serde(default)]
     pub short_of_links: bool,
     /// The age of `slots`, `queue` and those four. A node tells its neighbours at each

@@ -15,6 +15,9 @@ use self::peers::Peer;
 pub use self::peers::kind_digest;
 use self::send_queue::Shipping;
 use crate::ids::NodeId;
+use crate::node::context::Context;
+use crate::policy::Load;
+use crate::time::Millis;
 
 #[derive(Default)]
 pub struct Transport {
@@ -24,11 +27,32 @@ pub struct Transport {
     passes: BTreeMap<NodeId, Peer>,
     contacts: Contacts,
     shipping: Shipping,
+    way_onward: WayOnward,
+}
+
+/// A neighbour has ample room if it offers guests one part in this many of this node's disk.
+const AMPLE_SHARE: u64 = 20;
+
+/// When a neighbour last told of ample room, on the local clock.
+#[derive(Default)]
+struct WayOnward(Option<Millis>);
+
+impl WayOnward {
+    fn hear(&mut self, cx: &Context, load: &Load) {
+        if load.room_bytes >= cx.spec().storage_bytes / AMPLE_SHARE {
+            self.0 = Some(cx.now);
+        }
+    }
 }
 
 impl Transport {
     pub fn peers(&self) -> &BTreeMap<NodeId, Peer> {
         &self.peers
+    }
+
+    /// Whether a pack that only passes is likely to leave again. In a team that is full and cut off, none is.
+    pub fn has_way_onward(&self, cx: &Context) -> bool {
+        self.way_onward.0.is_some_and(|at| cx.now - at < cx.fleet.silence / 2)
     }
 
     pub fn contacts(&self) -> &Contacts {

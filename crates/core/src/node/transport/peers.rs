@@ -212,6 +212,7 @@ impl TransportMut<'_> {
         let Some(peer) = self.transport.peers.get_mut(&from) else { return };
         self.transport.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
+        self.transport.way_onward.hear(self.cx, &load);
         peer.send_queue.hear_load(peer.load.insert(load.bounded()), self.cx.now);
         peer.running.clear();
     }

@@ -149,6 +149,7 @@ impl TransportMut<'_> {
         if let Some(Peer { load: Some(load), send_queue, .. }) = self.transport.passes.get_mut(&of)
         {
             send_queue.hear_load(load, self.cx.now);
+            self.transport.way_onward.hear(self.cx, load);
         }
     }
 

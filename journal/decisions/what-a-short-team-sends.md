@@ -1,0 +1,46 @@
+# What a short team sends
+
+This goes on from [a backlog flows to room](a-backlog-flows-to-room.md). All figures are simulated, one run each, with clean audits.
+The *short year* is `gen --regime year --sols 60` with the lander lost in the second sol. Its flow bound is 0 in seeds 9101 and 9103, also on links that lose a mesh's share.
+
+## Where the links went
+
+Every slice that left the short team was logged. In seed 9103, with no work put off, its links out could carry 1,007 GB, and it refused 81 GB.
+
+| GB | What |
+| --: | --- |
+| 753 | Its raw data, for the first time |
+| 110 | Idle, nearly all in the first eight sols |
+| 61 | **Parts of packs that were never finished on that link** |
+| 52 | Results |
+| 25 | Whole packs that had left already, mostly before there was a runway |
+
+An earlier page calls the ends of contacts no large loss. That holds for small packs, but a frame of 205 MB is most of a contact. Only the sender knew which pack it had begun,
+and it forgot that each night. The other keeper never knew. And a double copy that was begun on one link still went ahead of all single ones on the next.
+
+## What each change gains
+
+Tuning used 36 sols of those two seeds, with disks of 40 GB and no spectral work. Each cell has the unfinished GB, and the frames refused.
+
+| Rule | 9101 | 9103 |
+| --- | --- | --- |
+| No work is put off, and timely results go first | 34.6, 331 | 23.8, 425 |
+| The peer's answer to an offer says what it has a part of (chosen) | 24.9, 316 | 15.7, 391 |
+| And what is begun elsewhere goes last (chosen) | 20.4, 295 | 11.3, 378 |
+| Those two, and the sender remembers over a restart | 17.0, 290 | 7.9, 380 |
+| Those two, and a hash gives each double copy to one keeper | 19.1, 284 | 10.7, 377 |
+| The same, but the other keeper sends it before its single copies | 22.7, 300 | 10.7, 378 |
+| Those two, with no favour for awaited inputs, and one order for both keepers | 21.7, 304 | 12.4, 398 |
+
+To remember takes a new record, and the hash leaves half the double copies to a keeper that may have no links. Neither gained enough frames for that. [The switches](what-a-short-team-sends.patch) are kept.
+
+## Which work is put off
+
+Putting meshes off cost 9 to 13 points, to save a twentieth of a frame each. But with no such rule at all, results of any size would take the place of raw data.
+So the rule stays for bulky results. Those are slight that would add under a quarter to the declared raw data if the rovers made nothing else, and meshes would add an eighth.
+A result's size against its input's would be the better test, but only a node that has the input knows that.
+
+## What is left
+
+Rovers still refuse frames where the bound needs none. Results take a twentieth of the links, and could be spared them only by running every mesh beyond the team, in time.
+Before there is a runway, both keepers take their backlog in the same order, and send about 20 GB twice. An order for each link was not tried there, since it changes every regime.
