@@ -118,7 +118,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | 2301980049 | A task stays `failing` | The product | Fixed |
 | 2301980115 | An input waits for a link that has ended | The product | Open |
 | 3002750095 | Released data stays on rovers | The check, or a needless move | Open, as 3002900103 is |
-| 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | Open |
+| 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | [Fixed](raw-data-crosses-a-full-rover.md) |
 | 3002751057 | No term opens in a calm of 12 hours | The product | [Fixed](dead-writer-delays-a-term.md#a-wrong-clock-had-the-same-effect) |
 | 3002751096 | Saved results wait for a term | [A stated limit](#witnesses-restart-faster-than-letters-travel) | Open |
 | 2000750200 | A sound task is given up | [A known issue](#every-confirming-run-is-lost) | Open |
@@ -139,8 +139,8 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
   left a dataset on one disk in its seed 29. Why was not traced, so the change was undone: a repair matters more than a wait.
 - **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left. Whether the move was needed was not traced.
 - **1000750102.** Seen: rover-5's only neighbour has 28 MB beyond its reserve, and a frame has 40. The rover behind that has 929 MB. Read: the middle one can delete its own data only once two others have it, and takes no unsaved pack into its reserve, even to pass it on.
-  In 3002740249 the middle rover answers `NoRoom` too, with an archive behind it; at 0f3dc7a0 that seed was reported for released data. No fix was built. Lending the reserve risks refusing the instrument's data if the link onward then ends,
-  since the copy could not be deleted. That is the choice of [the relay](raw-data-unsaved-beside-full-relay.md), where opening the room failed. `known_issue_raw_data_is_saved_beyond_a_rover_that_has_only_its_reserve` is expected to fail.
+  In 3002740249 the middle rover answers `NoRoom` too, with an archive behind it; at 0f3dc7a0 that seed was reported for released data. Lending the reserve risks refusing the instrument's data if the link onward then ends,
+  since the copy could not be deleted. That is the choice of [the relay](raw-data-unsaved-beside-full-relay.md), where opening the room failed.
 - **3002751096.** Seen: most witnesses restart every two to three hours, and are several hops of 24 minutes apart. The term's number passes 160.
 - **2000750200.** Seen: all the task's runs are recorded as failed or lost, each under another start, on three rovers. Three witnesses have voted to give it up. Its runs were not traced one by one.
 - **3000750069.** Seen: the witnesses stand in a row that a letter crosses in 96 minutes, so a term takes 2.7 hours to open. Two open in the calm, each with more members, and a third is under way as it ends. The calm does not allow for the fleet's width.
