@@ -134,6 +134,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
 - [What a check cannot see](decisions/what-a-check-cannot-see.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
+- [What a short team sends](decisions/what-a-short-team-sends.md)
 - [What a slot is worth to the rest of the fleet](decisions/scarcity.md)
 - [What the API answers, and what it declines to](decisions/api-answers.md)
 - [What the outlook could know, and did not say](decisions/outlook-hindrances.md)
@@ -780,6 +781,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [python-download-put-saves-nothing](bugs/python-download-put-saves-nothing.md)
 - [python-gzip-stream-put-truncates](bugs/python-gzip-stream-put-truncates.md)
 - [raised-version-strands-open-plans](bugs/raised-version-strands-open-plans.md)
+- [Raw data stayed unsaved behind a full rover](bugs/raw-data-crosses-a-full-rover.md)
 - [Raw data stays unsaved on a rover whose only peer is a relay with room](bugs/raw-data-unsaved-beside-full-relay.md)
 - [raw-clash-hidden-by-release](bugs/raw-clash-hidden-by-release.md)
 - [raw-clash-with-released-result-unflagged](bugs/raw-clash-with-released-result-unflagged.md)
