@@ -25,7 +25,7 @@ Figures are simulated, with builds that are only lightly optimised. Seeds 1 and 
 | Those, the price, and an hour's grace | 319 | 82, 78, 75 s |
 
 Submitted at each burst, all 320 are on time, with a median of 41 to 53 s. With three minutes, 298 are on time ahead and 309 live. The last rule of
-[a near miss](#a-near-miss) came after these runs, and added one and three maps on the two seeds that were run ahead with its first form.
+[a near miss](#a-near-miss) came after these runs. With it, on seeds 31 to 33, all 312 maps are on time ahead, with medians of 74 to 84 s. With three minutes, 298 are ahead and 309 live.
 
 ## Rounding
 
@@ -65,10 +65,11 @@ The fleet has 1.6 times the work that it can do, and maps are due in one minute,
 | An hour's grace as priority 8, due in minutes | 5 | 352 s | 429 s | 17,155 | 84.99% |
 | The same as priority 5 | 6 | 367 s | 466 s | 17,153 | 84.99% |
 | Both | 47 | 202 s | 461 s | 17,477 | |
+| **Both, with the price only in the last 15 minutes** | 41 | 138 s | 352 s | 17,469 | 84.76% |
 
 I took the grace for the whole answer. A price alone leaves a long tail, since nothing gives way to late work and nobody hurries it. But the price also had 40 more maps on time:
 the market allows up to 80 s for packing, so it gives up on work that can still make it. So both are in, and the price holds only in the last quarter of an hour.
-[Without that limit](urgent-work.always.patch) it also goes to work that has no way home. With two thirds of `tactical`'s tasks at priority 9 and longer meshes, the first four options were within 0.2 points.
+[Without that limit](urgent-work.always.patch) it also goes to work that is sols late. The limit did not win back the last column's 0.2 points, as I had expected. On seed 22 that regime lost nothing. With two thirds of `tactical`'s tasks at priority 9 and longer meshes, the first four options were within 0.2 points.
 
 ## The regime `drives`
 
@@ -77,19 +78,24 @@ Each team has speeds from 0.04 to 4, every rover resets three times a sol, and t
 | Urgent tasks on time | Alone, before | Beside bulk, before | Alone | Beside bulk |
 | --- | --: | --: | --: | --: |
 | 20 rovers, seed 1, 14,231 tasks | 52.1% | 25.3% | 88.7% | 87.8% |
-| 20 rovers, seed 22, 7,570 tasks | 34.9% | 15.2% | 54.5% | 52.9% |
-| 60 rovers, seed 21, 202,498 tasks | | | 65.0% | 60.2% |
+| 20 rovers, seed 22, 7,570 tasks | 34.9% | 15.2% | 54.5% | 52.9%, and 54.0% with that last price |
+| 60 rovers, seed 21, 202,498 tasks | | | 65.0% | 60.2%, without it |
+| The same with `--groups 20 --grain 10` | | | 65.0% | 63.1%, with it |
 
 The first row's run beside bulk took 132 s of CPU, against 205 s before. What stays late is mostly not the scheduler's. Of the 871 late tasks of 60 rovers alone on seed 21, 629 have no path and 39 no frame.
 Another 183 are late for votes. Of their 24 maps, 15 were made by a rover that met no team mate, so they could not be saved. For nine, two of five rovers were cut off and a third then restarted, which is
 [K8](../bugs/k8-acceptance-waits-for-witnesses.md). On seed 2, two of a team's first three rovers were cut off from the start, so its first term could not open.
 
+At full size, most of what the bulk cost came in two teams after their driver was back from a cut of hours. Tasks were ready beside a linked team mate, and waited behind the bulk.
+The likely cause is that the chance of getting home goes by a link's mean wait, even while the link is up. The last price covers that for priority 9. I did not trace it, or run the full size again.
+
 ## Other regimes
 
 With `--rovers 20 --groups 20 --grain 10` on seed 22, twelve had the same number of tasks on time as before, but for one task fewer in `earth`. They were `reference`, `overload`, `thin`, `dense`, `cut-off-teams`, `lander-lost`,
 `home-down`, `earth`, `rich-chains`, `orbiter-only`, `--unequal` and `--team-plans`. So had `tactical` with 60 rovers on seed 21. On seed 1 it lost 0.07 points.
+Only `--team-plans` has priority 9, and so was run again with the last price. It gained one task.
 
 ## Real nodes
 
 Four processes with speeds of 0.04 to 4 ran for 29 minutes in real time, with stand-in programs and full slots. A map was due three minutes after each of 24 bursts.
-Before, 20 were on time, and with these changes 24. The simulator gave the same two numbers, and both audits were clean. So short a plan has a quick pace and little rounding, so this shows only the third cause.
+Before, 20 were on time, and with these changes 24. That was before the last price. The simulator gave the same two numbers, and both audits were clean. So short a plan has a quick pace and little rounding, so this shows only the third cause.
