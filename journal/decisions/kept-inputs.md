@@ -1,0 +1,42 @@
+# A large input is laid out once
+
+## The problem
+
+Every run copied its inputs, and above 16 MiB to the disk. With a frame and a shared map of 150 MB, a run wrote 154 MB and took 430 to 440 ms of processor time.
+A model that measured real sizes computed 100 GB a sol for each rover's 64 GB of flash. The aim was under 1 MB and 30 ms.
+
+## Options
+
+All but the last were argued. A trial had linked one copy into every run, with no eviction and no check.
+
+| Option | Verdict |
+| --- | --- |
+| Mount the store's file | Nothing is written, even once. But a map that crossed several contacts lies in several files, and a folder is an archive. It must be read-only, and programs may write to their inputs. |
+| One copy under an overlay | SQLite opens its file to write, which copies it up: into the task's memory limit, or onto a disk where its side files could fail unseen. |
+| Keep it in memory | The kernel could not take that back, and no node has set it aside. |
+| Trust a check for 100 times as long as it took | Programs were checked so, and rot gave accepted results. |
+| **A copy that one run has at a time, checked before each use** | A run sees what it saw before, with or without namespaces. Two slots that read one map keep two copies. |
+
+The check is a CRC-32 of the bytes that the store verified, so a folder is packed again for it. It guards against rot, and a task's changes show in the time of change too.
+A copy that fails is laid out again, and no run is lost.
+
+A test of earlier rules caught one mistake. A task had given the runner's folder a default access list, and the kept file inherited its mode. Files are now reset as they are lent.
+
+## Figures
+
+Three real nodes on an idle machine. The first run on each lays the map out, and is counted. The new rows are one run each.
+
+| For each run | Written | Processor time |
+| --- | --: | --: |
+| 0.6.0, three times 30 runs | 154 MB | 438; 438; 429 ms |
+| Kept, 60 runs, checked by XXH3 | 7.6 MB | 82 ms |
+| The same, 600 runs | 0.8 MB | 58 ms |
+| Checked by CRC-32, 600 runs | 0.8 MB | 61 ms |
+
+So the writes meet the aim, and the time is twice it. My guess that the sum was the limit was wrong, since the faster one gained nothing.
+
+## What is left
+
+- The check reads the whole map. In a profile on a busy machine, that was over half of all time, and the kernel's copy half of that. A mapping would spare the copy, but a bad sector would then kill the node.
+- A run that is stopped loses its copies. One file of a large folder, and many inputs of under 1 MiB, are copied for each run.
+- `ln` of an input still fails, and `mv` of a large one, since they lie on mounts of their own.
