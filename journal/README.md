@@ -17,6 +17,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A bound with slots and link volumes](decisions/roofline.md)
 - [A dialled link with delay and real loss](decisions/lossy-dialled-links.md)
 - [A hold is announced before anything that could overtake it](decisions/holds-are-announced.md)
+- [A large input is laid out once](decisions/kept-inputs.md)
 - [A lost page of the book is copied back](decisions/pages-are-copied-back.md)
 - [A model of the planners' last files and orders](decisions/a-model-of-the-planners-wishes.md)
 - [A node with no room](decisions/full-nodes.md)
@@ -133,6 +134,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Urgent work beside bulk](decisions/urgent-work.md)
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
 - [What a check cannot see](decisions/what-a-check-cannot-see.md)
+- [What a run costs](decisions/what-a-run-costs.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
 - [What a short team sends](decisions/what-a-short-team-sends.md)
 - [What a slot is worth to the rest of the fleet](decisions/scarcity.md)
