@@ -29,3 +29,5 @@ needed the *least* that any map takes of each, which was none. And a need had no
 
 Classes that differ only in that size now form a family, and a need is of the family. What a task reads travels to it along the contacts, at no cost in volume:
 charging it would be wrong where the copy that goes home serves the reader too. A `gather` needs those of its inputs that can ever be made.
+
+The bound on Earth went from the ceiling to 11,157 of 11,169 maps in seed 9101, and to 11,237 of 11,711 in 9102. It is still loose where a frame must move: each of its readers pays only a share.

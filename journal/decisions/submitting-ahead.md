@@ -40,8 +40,10 @@ Repeats were made as far ahead as the `silence`, which a storm outlasts. The cas
 | 9202 | 13,243 | 14,246 | 131 and 184 |
 
 The second column also has the rules of [what a short team sends](what-a-short-team-sends.md). **The gain has a price on a rover that fills up in the storm:** it now makes results there, which take room from its frames.
+The lead by itself gives 14,411 on time and 174 refused in seed 9202.
 
-`check` asks its model a third time, as if every node had the plan, and prints the difference. That figure was not compared with simulated runs.
+`check` asks its model a third time, as if every node had the plan, and prints the difference. It counts only the news of the plan, and not its shared inputs,
+so it understates: 0.7% of the tasks in a sol of `tactical`, where the runs above gained 6%.
 
 ## A mistake
 

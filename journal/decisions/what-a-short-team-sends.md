@@ -40,6 +40,21 @@ Putting meshes off cost 9 to 13 points, to save a twentieth of a frame each. But
 So the rule stays for bulky results. Those are slight that would add under a quarter to the declared raw data if the rovers made nothing else, and meshes would add an eighth.
 A result's size against its input's would be the better test, but only a node that has the input knows that.
 
+## The short year
+
+Each cell has the second month's share of the ceiling, and the frames refused of 10,330. Seeds 9201 and 9202 were not tuned on.
+The last column also has [a week's lead for repeats](submitting-ahead.md#a-weeks-lead-for-repeats), and [the passage through a full rover](../bugs/raw-data-crosses-a-full-rover.md) before that asked for a way onward.
+
+| Seed | Before | No work put off, and timely results first | All |
+| --- | --- | --- | --- |
+| 9101 | 78.6%, 371 | 87.2%, 388 | 88.8%, 306 |
+| 9102 | 85.6%, 0, at 0.6.0 | | 98.1%, 0 |
+| 9103 | 74.5%, 359 | 84.0%, 396 | 84.8%, 315 |
+| 9201 | 62.8%, 742 | | 76.8%, 703 |
+| 9202 | 83.8%, 0 | | 97.7%, 0 |
+
+In seed 9201 with items ten times as large, `reference`, `thin`, `tactical`, `lander-lost`, `nights-off`, a small `storm` and a small `--eviction-storm` each moved by -1 to +7 tasks on time, and refused nothing.
+
 ## What is left
 
 Rovers still refuse frames where the bound needs none. Results take a twentieth of the links, and could be spared them only by running every mesh beyond the team, in time.
