@@ -32,9 +32,18 @@ scikit-image with its dependencies: 2,410 modules, 295 MB, Python 3.11. A debug 
 | To the top of a module of 409 kB | 22 kB | 218 kB |
 
 The last row misses the aim of 100 kB: an added line renumbers every function below it. Leaving such a module uncompiled would cost each run more than the link saves once.
+Only a few bytes of each function change, so a part that is compressed against the old bytecode should be small. That was not built: it changes the recipe's format, and a new node would need every earlier part.
+
+## Bytecode that was cut short
+
+A tester that is a model gave `init` a `TMPDIR` of 300 kB for a module of 229 kB. Python 3.11's `py_compile` makes one unbuffered `write`, and does not look at its count.
+So `init` signed 77,824 bytes of a longer file with no warning, and `import` failed with `EOFError` in the unpacked bundle. The header was right, so the next `init` inherited the file.
+The script now writes the bytecode itself, and renames it once it is whole.
+
+A changed module also inherited its old bytecode, which stayed if the module could not be compiled. Python refuses that, but not under `--check-hash-based-pycs never`. Only an unchanged module inherits now.
 
 ## The bundle that was sent again
 
 With `--same-output`, a changed comment moved 100 MB among six nodes, and now moves 0.01 MB. The old bundle leaves the fleet file, so the node's next look began with no part known to be sound.
 It took the new recipe in, and asked for all that this names before it had looked on its disk. Now it looks until no recipe names more.
-Reading the code showed a second way: the hourly tidying deleted week-old parts while the recipe that names them was on its way. It now waits for the recipes that are needed. That has no test, since a file's `ctime` cannot be set.
+Reading the code showed a second way: the hourly tidying deleted week-old parts while the recipe that names them was on its way. It now waits for the recipes that are needed.

@@ -71,3 +71,25 @@ fn a_python_that_only_the_nodes_have_gives_a_warning() {
     let warnings = Desk::with_modules(1).init("python3.99", &[]).warnings;
     assert!(warnings.concat().contains("is not compiled"), "{warnings:?}");
 }
+
+/// Python's own writer takes a short write for a whole one, in some releases.
+#[test]
+#[ignore = "needs Python"]
+fn bytecode_that_the_disk_cut_short_is_not_signed() {
+    let [cramped, bare] = [(); 2].map(|()| Desk::with_modules(1));
+    let limit = "printf '#!/bin/sh\nulimit -f 4; exec python3 \"$@\"' > python3; chmod +x python3";
+    Command::new("sh").args(["-c", limit]).current_dir(cramped.path("")).status().unwrap();
+    let warnings = cramped.init(cramped.path("python3").to_str().unwrap(), &[]).warnings;
+    assert!(warnings.concat().contains("File too large"), "{warnings:?}");
+    bare.init("python3.99", &[]);
+    let bytes = |desk: &Desk| Vec::from_iter(desk.parts().iter().map(|it| fs::read(it).unwrap()));
+    assert!(bytes(&cramped) == bytes(&bare), "nothing of it is in the bundle");
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn a_module_whose_name_is_too_long_for_bytecode_does_not_stop_the_rest() {
+    let desk = Desk::with_modules(1);
+    desk.write(&format!("app/{}.py", "n".repeat(250)), "");
+    assert_eq!(desk.init("python3", &[]).warnings, [""; 0]);
+}

@@ -49,12 +49,13 @@ pub fn remove_unchecked(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Takes over the bytecode of the last version. Compiling it again need not give the same bytes.
+/// Takes over the bytecode of unchanged modules. Compiling it again need not give the same bytes.
 pub fn inherit(last: &Path, folder: &Path) -> io::Result<()> {
     for (file, source) in caches(last)? {
-        let [heir, source] = [&file, &source]
+        let [heir, new_source] = [&file, &source]
             .map(|it| folder.join(it.strip_prefix(last).expect("it was found there")));
-        if source.is_file() && !heir.exists() {
+        let texts = fs::read(&source).ok().zip(fs::read(new_source).ok());
+        if texts.is_some_and(|(old, new)| old == new) && !heir.exists() {
             fs::create_dir_all(heir.with_file_name(""))?;
             fs::rename(file, heir)?;
         }
@@ -92,4 +93,23 @@ pub fn compile(root: &Path, kind: &Kind, origin: &Path) -> Result<(), String> {
     }
     let said = String::from_utf8_lossy(&ran.stderr);
     Err(format!("{}: {}", python.display(), said.lines().last().unwrap_or("it failed")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_module_inherits_no_bytecode() {
+        let [last, next] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let cache = |name| format!("{CACHE}/{name}.cpython-311.pyc");
+        fs::create_dir(last.path().join(CACHE)).unwrap();
+        for (name, text) in [("same", "old"), ("changed", "new")] {
+            fs::write(last.path().join(cache(name)), "").unwrap();
+            fs::write(last.path().join(format!("{name}.py")), "old").unwrap();
+            fs::write(next.path().join(format!("{name}.py")), text).unwrap();
+        }
+        inherit(last.path(), next.path()).unwrap();
+        assert_eq!(files(next.path(), "pyc").unwrap(), [next.path().join(cache("same"))]);
+    }
 }
