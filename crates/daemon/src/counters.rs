@@ -56,7 +56,7 @@ counters! {
     counter fetches_failed: "Fetches that ended with no pack while the link was up.",
     counter letters_sent: "Letters that a carrier took.",
     counter letters_received: "Letters that were opened and read, repeats included.",
-    counter letters_refused: "Letters that were damaged, forged, too long, or under a revoked key.",
+    counter letters_refused: "Letters that were unreadable, damaged, forged, too long, or under a revoked key.",
     counter letter_bytes_sent: "Bytes of sealed letters sent, without what their carrier adds.",
     counter letter_bytes_received: "Bytes of sealed letters received.",
     gauge spool_bytes: "What the pieces of packs that are arriving in letters take on the disk.",

@@ -93,8 +93,12 @@ impl Office {
         tokio::spawn(spooling::run(handle.clone(), spool, queue));
         let running = office.clone();
         tokio::spawn(async move {
-            let Carriers { passes, arrivals, .. } = &mut carriers;
-            tokio::join!(posting::run(&running, passes), receiving::run(&running, arrivals));
+            let Carriers { passes, arrivals, unread, .. } = &mut carriers;
+            tokio::join!(
+                posting::run(&running, passes),
+                receiving::run(&running, arrivals),
+                receiving::count_unread(&running, unread)
+            );
         });
         Ok(office)
     }

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::posting::Desk;
 use super::{Job, Office};
-use crate::handle::{Input, on_disk};
+use crate::handle::{Handle, Input, on_disk};
 
 /// How many letters may wait for the engine.
 const QUEUED_LETTERS: usize = 4;
@@ -25,14 +25,24 @@ pub async fn run(office: &Arc<Office>, arrivals: &mut mpsc::Receiver<Vec<u8>>) {
             Ok(None) => {}
             Err(cause) => {
                 warning.give(format_args!("refusing a letter: {cause}"));
-                handle.0.mail.note_refusal(cause);
-                handle.counters().letters_refused.add(1);
+                count_refusal(handle, cause);
             }
         }
         let (mark, reached) = oneshot::channel();
         office.spool.send(Job::Mark(mark)).ok();
         reached.await.ok();
     }
+}
+
+pub async fn count_unread(office: &Office, unread: &mut mpsc::UnboundedReceiver<String>) {
+    while let Some(cause) = unread.recv().await {
+        count_refusal(&office.handle, cause);
+    }
+}
+
+fn count_refusal(handle: &Handle, cause: String) {
+    handle.0.mail.note_refusal(cause);
+    handle.counters().letters_refused.add(1);
 }
 
 fn open(office: &Arc<Office>, bytes: &[u8]) -> Result<Option<MailEvent>, String> {
