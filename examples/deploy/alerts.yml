@@ -37,12 +37,17 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.name }} has open tasks past their deadline. See `corvid status`."
+      # `delta` would miss a plan whose tasks are late or flagged when a contact first brings it.
       - alert: CorvidTasksLate
-        expr: max by (plan, name) (delta(corvid_late_tasks{plan!="earlier"}[1h])) > 0
+        expr: >
+          max by (plan, name) (corvid_late_tasks{plan!="earlier"}) > 0 unless
+          max by (plan, name) (corvid_late_tasks) <= max by (plan, name) (last_over_time(corvid_late_tasks[1d] offset 1h))
         annotations:
           summary: "Tasks of {{ $labels.name }} were accepted after their deadline."
       - alert: CorvidResultsDiffer
-        expr: max by (plan, name) (delta(corvid_flagged_tasks{plan!="earlier"}[1h])) > 0
+        expr: >
+          max by (plan, name) (corvid_flagged_tasks{plan!="earlier"}) > 0 unless
+          max by (plan, name) (corvid_flagged_tasks) <= max by (plan, name) (last_over_time(corvid_flagged_tasks[1d] offset 1h))
         annotations:
           summary: "Tasks of {{ $labels.name }} were flagged. See `corvid status`."
       - alert: CorvidDiskRots
