@@ -332,6 +332,45 @@ fn a_redo_renames_what_it_repeats_and_keeps_all_braces() {
 }
 
 #[test]
+fn which_tasks_stand_does_not_depend_on_what_was_asked_before() {
+    use corvid_core::ids::PlanId;
+    use corvid_core::plan::{Revision, Versions};
+
+    let id = |number| PlanId([number; 8]);
+    let new = |name: &str| Plan::new(plan(vec![block(name, &[], &[])]), &fleet()).unwrap();
+    let revision = |tag: &str, replaces: &[(u8, [u32; 2])]| {
+        let replaces = replaces.iter().map(|&(plan, run)| (id(plan), vec![run])).collect();
+        let (tag, input_tags) = (tag.to_owned(), BTreeSet::new());
+        new(&format!("t0{tag}"))
+            .with_revision(Revision { of: id(0), tag, input_tags, own: 1, replaces }, &fleet())
+            .unwrap()
+    };
+    let first = revision("-a", &[(0, [0, 1])]);
+    // A revision that names an outvoted plan keeps its id, and replaces more.
+    let redirected = revision("-a", &[(0, [0, 2])]);
+    let (second, rival) = (revision("-b", &[(1, [0, 1])]), revision("-c", &[(0, [0, 1])]));
+    let lineups: [&[(u8, &Plan)]; 5] = [
+        &[],
+        &[(1, &first)],
+        &[(1, &redirected)],
+        &[(1, &first), (2, &second)],
+        &[(1, &first), (3, &rival)],
+    ];
+    let standing = |original: &Plan, lineup: &[(u8, &Plan)]| {
+        let plans = lineup.iter().copied().chain([(0, original)]);
+        Versions::new(plans.map(|(number, plan)| (id(number), plan)).collect()).standing(id(0))
+    };
+    for before in lineups {
+        for lineup in lineups {
+            let (original, fresh) = (new("t{0..2}"), standing(&new("t{0..2}"), lineup));
+            let is_same = std::ptr::eq(before, lineup);
+            assert_eq!(standing(&original, before) == fresh, is_same);
+            assert_eq!(standing(&original, lineup), fresh);
+        }
+    }
+}
+
+#[test]
 fn plans_past_a_limit_are_refused_without_expansion() {
     let wide = [("a", "1..10000"), ("b", "1..1000")];
     for (blocks, cause) in [

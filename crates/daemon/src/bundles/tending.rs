@@ -95,13 +95,23 @@ impl Tending {
         }
         if handle.now() >= self.tidied + PATIENCE {
             (self.tidied, self.asked) = (handle.now(), BTreeSet::new());
-            self.sound.retain(|part| all.contains(part));
-            let used = std::mem::take(&mut self.used);
-            // A recipe that has yet to come may name any part.
-            let parts = used.is_subset(&self.sound).then_some(all);
-            on_disk(u64::MAX, move || depot.tidy(&used, parts.as_ref())).await?;
+            on_disk(u64::MAX, self.tidying(depot, all, Timestamp::now().as_second())).await?;
         }
         outcome
+    }
+
+    /// The work of deleting what has not been needed since the last time. `all` are the signed parts.
+    fn tidying(
+        &mut self,
+        depot: Depot,
+        all: BTreeSet<String>,
+        now_s: i64,
+    ) -> impl FnOnce() -> io::Result<()> + use<> {
+        self.sound.retain(|part| all.contains(part));
+        let used = std::mem::take(&mut self.used);
+        // A recipe that has yet to come may name any part.
+        let parts = used.is_subset(&self.sound).then_some(all);
+        move || depot.tidy(&used, parts.as_ref(), now_s)
     }
 
     fn parts_of(&mut self, depot: &Depot, bundle: &str) -> BTreeSet<String> {
@@ -246,7 +256,12 @@ impl Tending {
 
 impl Depot {
     /// Deletes all but these unpacked bundles and, if it is told which, these parts.
-    fn tidy(&self, bundles: &BTreeSet<String>, parts: Option<&BTreeSet<String>>) -> io::Result<()> {
+    fn tidy(
+        &self,
+        bundles: &BTreeSet<String>,
+        parts: Option<&BTreeSet<String>>,
+        now_s: i64,
+    ) -> io::Result<()> {
         // An operator may have a folder of this name, so only what is named as a hash is touched.
         let hashes = |folder| {
             let names = fs::read_dir(folder)
@@ -261,10 +276,35 @@ impl Depot {
         }
         let Some(parts) = parts else { return Ok(()) };
         for part in hashes(self.0.join(PARTS)).difference(parts).map(|part| self.part(part)) {
-            if part.metadata()?.ctime() + GRACE_S < Timestamp::now().as_second() {
+            if part.metadata()?.ctime() + GRACE_S < now_s {
                 fs::remove_file(part)?;
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use corvid_core::ids::Hash;
+
+    use super::*;
+
+    #[test]
+    fn old_parts_stay_while_a_recipe_is_on_its_way() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Depot::beside(&dir.path().join("fleet.toml"));
+        depot.write(b"part").unwrap();
+        let part = depot.part(&Hash::of(b"part").to_string());
+        let recipe = BTreeSet::from([Hash::of(b"recipe").to_string()]);
+        let written_s = part.metadata().unwrap().ctime();
+        for (has_come, age_s, stays) in
+            [(false, GRACE_S + 1, true), (true, GRACE_S, true), (true, GRACE_S + 1, false)]
+        {
+            let sound = if has_come { recipe.clone() } else { BTreeSet::new() };
+            let mut tending = Tending { used: recipe.clone(), sound, ..Tending::default() };
+            tending.tidying(depot.clone(), recipe.clone(), written_s + age_s)().unwrap();
+            assert_eq!(part.exists(), stays, "{has_come} {age_s}");
+        }
     }
 }
