@@ -23,7 +23,31 @@ Gates keep most orders from racing with runs. Where one does, the model takes th
 Twenty fixes were chosen by hand and written down before any seed was played. Each was taken out by [a switch](the-api-in-the-simulator.patch), as its page describes the cause.
 The first model was the one from real nodes, with faults added, on seeds 0 to 99. It was then widened with these twenty in view, so the second count says less of unknown bugs than the first.
 
-The first caught 6 of the 20.
+| Switch | Fix | First model: first seed that fails | Widened model |
+| --: | --- | --: | --: |
+| 1 | [follower-waits-for-released-result](../bugs/follower-waits-for-released-result.md) | missed | 2 |
+| 2 | [later-repeats-read-replaced-result](../bugs/later-repeats-read-replaced-result.md) | missed | 2 |
+| 3 | [outdated-redo-passes-for-latest](../bugs/outdated-redo-passes-for-latest.md) | missed | missed |
+| 4 | [redo-undoes-revision](../bugs/redo-undoes-revision.md) | 26 | 8 |
+| 5 | [revision-swaps-named-version](../bugs/revision-swaps-named-version.md) | missed | missed |
+| 6 | [two-revisions-add-one-name](../bugs/two-revisions-add-one-name.md) | missed | 1 |
+| 7 | [upstream-revision-drops-correction](../bugs/upstream-revision-drops-correction.md) | 24 | 17 |
+| 8 | [upstream-revision-revives-dropped](../bugs/upstream-revision-revives-dropped.md) | 3 | 1 |
+| 9 | [revision-keeps-withdrawn-cancelled](../bugs/revision-keeps-withdrawn-cancelled.md) | missed | 21 |
+| 10 | [cancel-lost-to-upstream-revision](../bugs/cancel-lost-to-upstream-revision.md) | 0 | 0 |
+| 11 | [cancel-misses-rerun-of-accepted](../bugs/cancel-misses-rerun-of-accepted.md) | missed | 2 |
+| 12 | [dry-run-misses-revision](../bugs/dry-run-misses-revision.md) | 3 | 0 |
+| 13 | [joined-fork-undoes-readers-cancel](../bugs/joined-fork-undoes-readers-cancel.md) | 3 | 151 |
+| 14 | [order-misses-added-output](../bugs/order-misses-added-output.md) | missed | 66 |
+| 15 | [selection-withdraws-replaced-result](../bugs/selection-withdraws-replaced-result.md) | missed | 5 |
+| 16 | [withdrawn-twin-served](../bugs/withdrawn-twin-served.md) | missed | missed |
+| 17 | [built-on-withdrawn-twin-served](../bugs/built-on-withdrawn-twin-served.md) | missed | 4 |
+| 18 | [cancelled-twin-plan-blocks-reader](../bugs/cancelled-twin-plan-blocks-reader.md) | missed | 63 |
+| 19 | [released-twin-hides-kept-result](../bugs/released-twin-hides-kept-result.md) | missed | 16 |
+| 20 | [withdrawn-skipped-task-refuses-gather](../bugs/withdrawn-skipped-task-refuses-gather.md) | missed | 2 |
+
+The first caught **6**. The widened one catches **16** in seeds 0 to 103, and 17 in 0 to 199. The 24 seeds in CI catch 14. With every fix in, each of those seeds passes.
+Drafts of the widened model caught 3 and 5, so their stories are drawn, but too seldom. None caught 16, perhaps because the later fix 17 also marks an equal twin. That was not checked.
 
 ## What it found
 
@@ -35,6 +59,6 @@ The first caught 6 of the 20.
   The file without the task is then refused, since it only leaves tasks out. The planner must change another task too, and the model does.
 
 **A wrong guess.** Each new kind of act was expected only to add to the catch. But it thinned the old ones out, and two fixes that the first model had caught were missed in 100 seeds.
-So three seeds in ten now run no task until their rounds are over, and redos are drawn more often.
+So redos are drawn more often, and three seeds in ten run no task until their rounds are over. Fix 13 still needs more seeds than it did.
 
 **Not drawn yet:** editions, failing tasks, findings, letters, fleets of over five nodes, and a release before the last round.
