@@ -230,7 +230,7 @@ impl Warden {
         }
 
         if let Some(locker) = &mut order.checkpoint {
-            locker.note_readable_files();
+            locker.note_readable_files(&order.machine);
         }
         let mut log = Log::new(order.limits.log_bytes);
         self.may_be_shut_down.set(false);
