@@ -14,32 +14,53 @@ Five things are wanted of its path. Each has a script in tests/bugs or a test th
 | `../../(past the root)/…` (built for 0.6.0) | Yes | Yes | No | No | Yes |
 | `/../proc/self/fd/997/…` (built) | Yes | Yes | No | Yes | Yes |
 | `/proc/self/fd/997/…`, and a link (built) | Yes | Yes | Yes | Yes | No |
-| `/proc/self/fd/997/…`, and those two only on need (built) | Yes | No, at first | Yes | Yes | Yes |
-| **`/proc/self/fd/997/…`, and a link that no listing shows** | Yes | Yes | Yes | Yes | Yes |
+| **`/proc/self/fd/997/…`, and those two only on need** | Yes | No, at first | Yes | Yes | Yes |
 
-No path alone has all five. One that survives a `cd` and being joined to `$PWD` either begins with `..`, or begins with a name that the working folder has.
+No path has all five. One that survives a `cd` and being joined to `$PWD` either begins with `..`, or begins with a name that the working folder has.
 
 I first took the dots for the smaller harm, and landed `/../proc` for commands with a bare `{output}`. That was wrong twice. SQLite 3.40 resolves paths itself, and refuses one that climbs past the root.
 And `rm -rf "$cache/${1%%.*}"` then deletes the whole cache.
 The link for all was wrong too. A second model found that `echo *`, `find` and `tar c *` gave other bytes than by hand, in silence, and that `mkdir proc` failed.
 
-The next design gave the link only on need, and guessed that from the script's text and its log. But a lookup that fails leaves no trace, so a join in other words was [lost in silence](../bugs/link-in-working-folder.md).
-Of the three harms, only those of a link that is *there* can be seen: a listing renews the folder's time of access, and a lookup the link's.
+**So a program gets only what it needs.** Few join paths, and they can be told, whereas every `python3 -m` lists its folder.
 
-**So the link is always there, and no try counts that has seen it or wanted its name.**
+1. The working folder is empty, and the path is plain.
+2. The link is there from the start if the command or its script has `$PWD/$1`, `$(pwd)/$1` or `cwd()`. It is there in a second try if the first has made the folders of a joined path, or has named one in its log.
+3. If a try with the link has listed the folder, it does not count. The next has no link, and a path that begins with `/..`. The folder's time of access tells, so the warden lists it with `O_NOATIME`. On a disk without such times, the try is taken to have listed it.
 
-1. The warden holds up `getdents64`, and answers a listing of the working folder without the link. It cannot move the task's descriptor on, since Docker refuses `pidfd_getfd`. So it puts its own in that place.
-2. A command that has run on this warden without listing the folder holds nothing up, which spares tiny tasks the listener. If it lists after all, it starts again under the first rule.
-3. A program that uses the name `proc`, or whose listing could not be answered, starts again without the link. If it has also joined a path, it fails and says why.
-4. A try whose held call was interrupted does not count. After two of those that listed and never joined, the link goes.
+[What that leaves open](../bugs/link-in-working-folder.md) needs two or three rare habits in one program. These lost by argument:
 
-That is about twice the code of the guess. What it still cannot see is a `mkdir proc` that fails with no word in the log, if the name is never used again. On a disk mounted `noatime`, a 32-bit program sees the link,
-and a file named `proc` is refused unseen. A listing from outside, as through `/proc/PID/cwd`, costs a try. These lost by argument:
-
-- Asking the kernel's cache of failed lookups, by `RESOLVE_CACHED`. tmpfs keeps none, and a disk's can be dropped.
 - An overlay whose lower layer loses the entry while it is cached. The kernel calls that undefined, and it needs namespaces.
 - A `$PWD` that names another folder. Shells reset it unless it has the inode of `.`, and a mount needs an entry.
 - The link for all, and a second try for each program that lists the folder. That would double most Python tasks.
+
+### A link that no listing shows
+
+A lookup that fails leaves no trace, so rule 2 is a guess. To be rid of it, [a design](the-outputs-name.patch) had the link always there. The warden held up `getdents64` and answered without it,
+and no try counted that had seen the link, wanted its name, or had a held call interrupted. It landed, and was taken out again after a second model ran 42 small scripts with `{output}` under both designs.
+These are starts for each of four tasks, on real nodes as root, with a load of about 75 on 32 cores:
+
+| The program | On need | Always there | With `$PWD/$1`: on need | Always there |
+| --- | --: | --: | --: | --: |
+| `find`, `tar`, Python and Java that list the folder, with few signals | 1 | 1 | 2 | 1 |
+| `echo *` beside background jobs | 1 | 2.5 | 2 | 5 |
+| The same with `trap : CHLD` | 1 | 3 | 2 | Two had no result in 10 s |
+| Python with a timer of 10 ms | 1 | 3 | 2 | None had |
+| Perl that forks | 1 | 2.3 | 2 | 2 |
+| Go, whose runtime signals itself | 1 | 2.8 | 2 | One had none |
+| `cp -a d/. .`, or `touch .` | 1 | 2 | 2 | Failed |
+| `mkdir proc`, and a file in it | 1 | 2 | 2 | Failed |
+| `if mkdir proc` | 1 | **Wrong** | **Wrong** | **Wrong** |
+| A lock on the folder, through the descriptor that lists it | 1 | **Wrong** | Not run | Not run |
+
+It was alike as `nobody` and without namespaces, with twice the starts. No interrupted try was counted, so signals gave no wrong bytes. An idle machine would interrupt fewer calls, but a rover's cores are all busy.
+The wrong guess was that signals seldom meet a listing. The kernel does not tell a call that it restarts from one that it fails, and a listing of any folder is held up.
+The lock was lost because the warden cannot move a task's descriptor on, and so replaced it. And `cp -a` sets the time of access that was to tell of a listing.
+
+So that design served a rare careless program at the cost of ordinary ones, and had silent cases of its own. These were argued:
+
+- To fall back on dots after an interruption, and remember that for each command. It keeps both designs' code, and the first task of each slot still runs twice.
+- Asking the kernel's cache of failed lookups, by `RESOLVE_CACHED`. tmpfs keeps none, and a disk's can be dropped.
 
 **Why a descriptor.** Without namespaces, only `/proc/self` leads to different places for different processes. `/dev/fd/997` is shorter, but gawk, as I recall its source, takes any such path for the descriptor.
 A link in the machine's `/dev/shm`, named for the task, would need a lock and a clean-up. Python, Java and others close unknown descriptors before they start a child, so a seccomp filter keeps this one.

@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
@@ -48,6 +48,8 @@ impl Folder {
     fn furnish(&self) -> io::Result<()> {
         fs::create_dir(self.work())?;
         env::set_current_dir(self.work())?;
+        // For paths that climb out of the working folder.
+        symlink("/proc", "../proc")?;
         [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)
     }
 
@@ -170,9 +172,7 @@ pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bo
         let inner = metadata.is_dir().then(|| entries(&path)).into_iter().flatten();
         iter::once(Some((path, metadata))).chain(inner.map(|it| it.map(|it| (it.0.path(), it.1))))
     });
-    let work = work.filter(|it| {
-        it.as_ref().is_none_or(|it| !joins::PATHS.iter().any(|path| it.0 == Path::new(path)))
-    });
+    let work = work.filter(|it| it.as_ref().is_none_or(|it| !joins::link().starts_with(&it.0)));
     let entries = work.map(|entry| entry.map(|it| it.1)).chain(walk(Path::new(MADE)));
     for size in others.map(Some).chain(entries.map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());

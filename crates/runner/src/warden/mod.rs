@@ -52,7 +52,7 @@ use self::folder::Folder;
 pub use self::folder::empty_but_for;
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
-use self::joins::{Habits, Joins};
+use self::joins::Joins;
 use self::keeper::Keeper;
 use self::log::Log;
 use self::openings::Held;
@@ -131,6 +131,7 @@ enum Try {
 struct Lessons {
     terms: Terms,
     survey: Survey,
+    joins: Joins,
 }
 
 struct Warden {
@@ -145,7 +146,6 @@ struct Warden {
     counts: Option<File>,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
-    habits: Habits,
     counter: Option<Counter>,
     kills: Kills,
     forks: Option<RefusedForks>,
@@ -175,7 +175,6 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         counts: None,
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
-        habits: Habits::default(),
         counter: None,
         kills: Kills::default(),
         forks: None,
@@ -326,7 +325,6 @@ impl Warden {
         })?;
         let mut next = Lessons::default();
         next.survey.inquires = order.inquires;
-        next.survey.joins = Joins::of(order, &self.habits, || *self.can_hold_calls);
         let ended =
             self.supervise_until_settled(order, &program, &mut next, log).and_then(|of_try| {
                 let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
@@ -428,16 +426,14 @@ impl Warden {
             let mut tried = self.supervise(order, program, next, log);
             let has_ended =
                 matches!(tried, Ok(_) | Err(Fault::Task(_))) && !self.may_be_shut_down.get();
-            let mut was_misled = false;
-            let judge = || next.survey.joins.judge(log, &mut self.habits);
-            if let Some((fault, can_repeat)) = has_ended.then(judge).flatten() {
-                next.survey.end_if_intrusive();
-                (tried, was_misled) = (Err(fault), can_repeat);
+            let joins = has_ended.then(|| next.joins.after(&order.program, log)).flatten();
+            if let Some(joins) = joins {
+                (next.joins, tried) = (joins, Err(Fault::Task(joins::SPOILT.into())));
             }
             let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
             match tried {
-                Err(Fault::Task(_)) if was_misled && self.inputs.restore()? => {}
+                Err(Fault::Task(_)) if joins.is_some() && self.inputs.restore()? => {}
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
                     if !self.may_be_shut_down.get()
                         && next.survey.end_if_intrusive()
@@ -495,7 +491,9 @@ impl Warden {
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
         is_command.then(|| anchor::open(order)).transpose()?;
-        lessons.survey.joins.prepare()?;
+        if let Program::Command { words, .. } = &order.program {
+            lessons.joins.prepare(program, words)?;
+        }
         let choose =
             || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());
         let mut processors = is_command.then(choose).and_then(Result::ok);
@@ -541,7 +539,8 @@ impl Warden {
         processors.as_mut().map(Processors::join);
         let started = match &order.program {
             Program::Command { words, .. } => {
-                sys::spawn(&launch, &anchor::path_of(program, order), words, filter.as_deref())
+                let words = lessons.joins.words(words);
+                sys::spawn(&launch, &anchor::path_of(program, order), &words, filter.as_deref())
             }
             Program::Synthetic(args) => {
                 sys::fork(&launch, || synthetic::main(args.iter().map(Into::into)))

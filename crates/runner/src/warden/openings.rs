@@ -66,7 +66,6 @@ pub struct Held {
     /// Of `paths`, only those that may be for a semaphore.
     pub semaphores: bool,
     pub connections: bool,
-    pub listings: bool,
     /// Those that send a signal which stops a process.
     pub stops: bool,
     /// Every opening, to learn which are refused.
@@ -123,7 +122,6 @@ fn rules(held: Held) -> Result<Rules, Failure> {
         semaphores::NAMING_CALLS.iter().filter(|_| held.semaphores).map(|&it| (it, Vec::new())),
     );
     rules.extend(held.connections.then(|| (libc::SYS_connect, Vec::new())));
-    rules.extend(held.listings.then(|| (libc::SYS_getdents64, Vec::new())));
     for (call, at) in SENDING.into_iter().filter(|_| held.stops) {
         let stops = [libc::SIGSTOP, libc::SIGTSTP].map(|it| has_flags(at, &(-1, it)));
         rules.insert(call, stops.into_iter().collect::<Result<_, _>>()?);
@@ -177,9 +175,6 @@ pub fn answer(
     }
     if stand_ins::is_narrow(&call) {
         return Ok(sys::continue_call(listener, call.id)?);
-    }
-    if number == libc::SYS_getdents64 {
-        return Ok(places.joins().list(listener, &call)?);
     }
     if SENDING.iter().any(|it| it.0 == number) {
         // A descriptor can stand for any.

@@ -13,7 +13,6 @@ use rustix::process::Pid;
 
 use super::Fault;
 use super::family::Process;
-use super::joins::Joins;
 use super::openings::Held;
 use super::outsiders::PAUSED;
 use super::refusals::Refusals;
@@ -36,7 +35,6 @@ pub struct Survey {
     is_over: bool,
     need: Need,
     has_stopped_step: bool,
-    pub joins: Joins,
     /// Whether every opening is to be held up, so that `refusals` has all.
     pub inquires: bool,
     pub refusals: Refusals,
@@ -93,7 +91,7 @@ impl<'a> Places<'a> {
         held.semaphores = !held.paths && survey.need == Need::Semaphores;
         held.openings = is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
-        (held.listings, held.stops) = (survey.joins.is_hidden(), survey.has_stopped_step);
+        held.stops = survey.has_stopped_step;
         held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
         held.connections =
             held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
@@ -147,12 +145,7 @@ impl<'a> Places<'a> {
         }
         let can_hold_fewer = self.held.paths || self.held.openings || self.held.inquiry;
         self.survey.was_interrupted |= can_hold_fewer;
-        self.survey.joins.is_interrupted = self.held.listings;
-        Ok(!can_hold_fewer && !self.held.listings)
-    }
-
-    pub fn joins(&mut self) -> &mut Joins {
-        &mut self.survey.joins
+        Ok(!can_hold_fewer)
     }
 
     /// This process has stopped, and no sentry tells for whom. A try that holds up the task's own stops does.

@@ -204,23 +204,11 @@ pub fn end_call_with(
     file: BorrowedFd,
     flags: i32,
 ) -> io::Result<()> {
-    give_file(listener, id, None, file, flags)
-}
-
-/// The same, or puts the copy in place of one that the process has, and leaves its call waiting.
-pub fn give_file(
-    listener: BorrowedFd,
-    id: u64,
-    replaced: Option<u32>,
-    file: BorrowedFd,
-    flags: i32,
-) -> io::Result<()> {
-    let way = replaced.map_or(libc::SECCOMP_ADDFD_FLAG_SEND, |_| libc::SECCOMP_ADDFD_FLAG_SETFD);
     let answer = libc::seccomp_notif_addfd {
         id,
-        flags: way as u32,
+        flags: libc::SECCOMP_ADDFD_FLAG_SEND as u32,
         srcfd: file.as_raw_fd() as u32,
-        newfd: replaced.unwrap_or(0),
+        newfd: 0,
         newfd_flags: flags as u32,
     };
     // SAFETY: the request reads a value of this type.
@@ -240,26 +228,6 @@ pub fn continue_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
 pub fn end_call(listener: BorrowedFd, id: u64, error: Option<rustix::io::Errno>) -> io::Result<()> {
     let error = error.map_or(0, |it| -it.raw_os_error());
     send_answer(listener, libc::seccomp_notif_resp { id, val: 0, error, flags: 0 })
-}
-
-pub fn end_call_at(listener: BorrowedFd, id: u64, val: i64) -> io::Result<()> {
-    send_answer(listener, libc::seccomp_notif_resp { id, val, error: 0, flags: 0 })
-}
-
-/// Tells whether it could. Unlike the file in `/proc`, this needs no mount to be writable.
-pub fn write_memory(process: u32, address: u64, bytes: &[u8]) -> bool {
-    let span = |at: u64| libc::iovec { iov_base: at as _, iov_len: bytes.len() };
-    let (from, to) = (span(bytes.as_ptr() as u64), span(address));
-    // SAFETY: of this process's memory, the call only reads the bytes.
-    unsafe { libc::process_vm_writev(process as _, &from, 1, &to, 1, 0) == bytes.len() as isize }
-}
-
-/// The folder's next entries, as the kernel writes them.
-pub fn read_entries<'a>(folder: BorrowedFd, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-    let (folder, start, length) = (folder.as_raw_fd(), buffer.as_mut_ptr(), buffer.len());
-    // SAFETY: the call writes no more than that length.
-    let length = check(unsafe { libc::syscall(libc::SYS_getdents64, folder, start, length) } as _)?;
-    Ok(&buffer[..length as usize])
 }
 
 /// Makes a task's call with these paths in place of its own. Its other arguments must be numbers, but

@@ -75,6 +75,21 @@ pub async fn a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen
     assert_eq!(plain(outcome), b"step\n", "this is no longer a known issue");
 }
 
+pub async fn a_program_that_joins_and_lists_gets_a_path_with_dots() {
+    let stem = text(Rig::new().sh("ls; echo ${0%%.*} > $PWD/$0").await);
+    assert_eq!(stem, "/\n", "this is no longer a known issue");
+}
+
+pub async fn a_joined_path_fails_unseen_if_nothing_tells_of_it() {
+    let script = "exec 2> /dev/null; here=$PWD; echo 1 > $0; echo 2 >> $here/$0; :";
+    assert_eq!(text(Rig::new().sh(script).await), "1\n", "this is no longer a known issue");
+}
+
+pub async fn a_program_that_joins_is_refused_the_name_proc_unseen() {
+    let outcome = Rig::new().sh("mkdir proc; echo $? > $PWD/$0").await;
+    assert_eq!(text(outcome), "1\n", "this is no longer a known issue");
+}
+
 pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
     let real_path = async || text(Rig::new().sh("pwd -P > $0").await);
     assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");

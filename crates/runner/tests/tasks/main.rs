@@ -198,6 +198,9 @@ fn main() -> ExitCode {
         known_issues: [
             without_namespaces_or_a_listener_a_program_finds_a_file_in_tmp_that_it_cannot_read,
             a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen,
+            a_program_that_joins_and_lists_gets_a_path_with_dots,
+            a_joined_path_fails_unseen_if_nothing_tells_of_it,
+            a_program_that_joins_is_refused_the_name_proc_unseen,
             the_real_path_of_the_working_folder_differs_between_nodes,
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
             without_a_sentry_a_step_that_no_check_finds_is_paused_unseen,
