@@ -308,7 +308,9 @@ async fn run(
     let until_rotted = async {
         while !has_rotted {
             progress.notified().await;
-            has_rotted = guarded.ask(Guard::has_rotted).await.unwrap_or(false);
+            let kept = Instant::now();
+            let question = move |guard: &Guard, name: &str| guard.has_rotted(name, kept);
+            has_rotted = guarded.ask_in_turn(kept, question).await.unwrap_or(false);
         }
     };
     let stop = async {
@@ -331,16 +333,23 @@ async fn run(
     tokio::task::yield_now().await;
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
     let leaves_bytes = has_ended || kind.keeps_checkpoints();
-    let (ended, is_slow) = (Instant::now(), programs.is_slow_to_hash(&job.kind));
-    let place = if is_slow && has_ended { Some(handle.vacate_slot(job).await) } else { None };
+    let (ended, mut _place) = (Instant::now(), None);
+    if has_ended && programs.slow_hash(&job.kind).is_some() {
+        let is_file =
+            matches!(outcome, Outcome::Finished(Output { content: Content::File(_), .. }));
+        _place = Some(programs.turns.place(is_file).await);
+        handle.tell(Event::Exited(job.id));
+    }
     let judge = move |guard: &Guard, name: &str| {
         // This comes first, so that the next check notices a program that was restored meanwhile.
-        let has_rotted = has_rotted || leaves_bytes && guard.has_rotted(name);
+        let has_rotted = has_rotted || leaves_bytes && guard.has_rotted(name, ended);
         // A shell reads its script as it goes, and any program can be swapped just before it starts.
         !guard.is_unchanged(name, baseline, ended) || has_rotted
     };
-    let has_changed = guarded.ask(judge).await?;
-    drop(place);
+    let has_changed = match leaves_bytes {
+        true => guarded.ask_in_turn(ended, judge).await?,
+        false => guarded.ask(judge).await?,
+    };
     if has_changed {
         let files = corvid_runner::checkpoint_files(&handle.settings().work_folder());
         for (path, _) in files.into_iter().filter(|it| it.1 == job.task) {

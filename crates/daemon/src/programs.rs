@@ -1,5 +1,7 @@
 //! Whether the programs on this machine are those that were [vouched for](crate::vouches).
 
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::ErrorKind;
@@ -19,6 +21,7 @@ use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{Access, access};
 use rustix::io::ioctl_fionread;
 
+use self::turns::{LONGEST_PAUSE, SLOW_HASH, Turns};
 use crate::bundles::lookout::digest_of_all;
 use crate::charter::Charter;
 use crate::vouches::{Signed, Vouches};
@@ -28,15 +31,6 @@ const VIEWS: [&str; 6] =
     ["/dev/null", "/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
 /// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
 const MOST_SPOILT_RUNS: u32 = 3;
-/// A hash that takes longer is worth sharing among the runs that end meanwhile.
-const SLOW_HASH: Duration = Duration::from_millis(20);
-/// Such hashes begin this many times as far apart as they take, after a burst of so many.
-const HASH_SPACING: u32 = 10;
-const HASH_BURST: u32 = 3;
-/// A node that stops loses the results that wait.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// With more waiting, the slots would soon stand still.
-const HASH_CROWD: usize = 32;
 
 /// As a charter gives it.
 pub fn hash(path: &Path) -> Option<String> {
@@ -105,8 +99,13 @@ fn device_flaw(path: &Path) -> Option<String> {
     Some(format!("its device's file {} {flaw}", path.display()))
 }
 
-/// That of each file of a kind's program, and of each folder that it may read.
+/// That of a kind's bundle, of each file of its program, and of each folder that it may read.
 pub type Identities = Vec<Option<Identity>>;
+
+/// That of the bundle, for a kind that has one.
+fn digest_in(identities: &Identities) -> Option<u64> {
+    Some(identities.first()?.as_ref()?.size)
+}
 
 /// A program as it was when a run began.
 pub struct Baseline {
@@ -117,6 +116,7 @@ pub struct Baseline {
 }
 
 /// A program's files, when their bytes were last found to be right.
+#[derive(Clone)]
 struct Verified {
     identities: Identities,
     /// Before the identities were taken, if that is known.
@@ -135,8 +135,9 @@ pub struct Guard {
     /// Why each kind that this start leaves to other nodes cannot run here.
     absences: Mutex<BTreeMap<String, String>>,
     verified: Mutex<BTreeMap<String, Verified>>,
-    /// Each is held while its kind is hashed, and has the time until which hashes have used their share.
-    renewing: Mutex<BTreeMap<String, Arc<Mutex<Option<Instant>>>>>,
+    /// Each is held while its kind is hashed.
+    renewing: Mutex<BTreeMap<String, Arc<Mutex<()>>>>,
+    pub(crate) turns: Turns,
     /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
     /// Only a watch can tell that from a write, and watches are too scarce for every run.
     restless: Mutex<BTreeSet<String>>,
@@ -157,6 +158,7 @@ impl Guard {
             absences,
             verified,
             renewing,
+            turns: Turns::default(),
             restless,
             spoilt,
             refused,
@@ -231,8 +233,8 @@ impl Guard {
         });
         let folders = self.folders(name).map(|it| presence(it).ok());
         let no_device = self.device_flaw(name).map(|_| None);
-        let others = bundle.into_iter().chain(folders).chain(no_device);
-        self.files(name).iter().map(|path| identity(path)).chain(others).collect()
+        let files = self.files(name).into_iter().map(|path| identity(&path));
+        bundle.into_iter().chain(files).chain(folders).chain(no_device).collect()
     }
 
     /// Why this node cannot run the kind while its files have these identities, if it cannot.
@@ -254,65 +256,75 @@ impl Guard {
         if self.verified.lock().get(name).is_some_and(|it| it.identities == *identities) {
             return None;
         }
-        self.verify(name, kind, None, identities.clone())
+        self.verify(name, kind, None, identities.clone(), None)
     }
 
     /// Hashes the program, and remembers the verdict. The identities must be from before the call.
+    /// If another kind's hash has found the bundle right, `shared` is how long that took.
     fn verify(
         &self,
         name: &str,
         kind: &Kind,
         began: Option<Instant>,
         identities: Identities,
+        shared: Option<Duration>,
     ) -> Option<String> {
         let hashing = Instant::now();
-        let flaw = self.flaw(name, kind);
-        let verified = Verified { identities, began, took: hashing.elapsed() };
+        let flaw = self.flaw(name, kind, shared.is_none());
+        let took = hashing.elapsed().max(shared.unwrap_or_default());
         match flaw {
-            None => self.verified.lock().insert(name.to_owned(), verified),
+            None => self.verified.lock().insert(name.into(), Verified { identities, began, took }),
             Some(_) => self.verified.lock().remove(name),
         };
         flaw
     }
 
-    /// Whether [`Self::has_rotted`] takes so long that the run should first give up its slot.
-    pub fn is_slow_to_hash(&self, name: &str) -> bool {
-        self.verified.lock().get(name).is_some_and(|it| it.took > SLOW_HASH)
+    /// How long the kind's hash takes, if a run should give up its slot and take a turn for it.
+    pub(crate) fn slow_hash(&self, name: &str) -> Option<Duration> {
+        self.verified.lock().get(name).map(|it| it.took).filter(|&took| took > SLOW_HASH)
     }
 
-    /// Rot leaves a file's identity alone. So this waits for a hash that begins after the call, which all who wait share.
-    pub fn has_rotted(&self, name: &str) -> bool {
-        let (asked, signed) = (Instant::now(), Signed::of(&self.charter, name));
+    /// What is hashed for the kind: its bundle, which others may share, or else its own files.
+    pub(crate) fn program_of<'a>(&'a self, name: &'a str) -> &'a str {
+        self.charter.clauses.bundles.get(name).map_or(name, String::as_str)
+    }
+
+    /// The latest hash of that, if it began after this time.
+    fn hash_since(&self, name: &str, time: Instant) -> Option<Verified> {
+        let (verified, program) = (self.verified.lock(), self.program_of(name));
+        let all = verified.iter().filter(|it| self.program_of(it.0) == program).map(|it| it.1);
+        all.filter(|it| it.began > Some(time)).max_by_key(|it| it.began).cloned()
+    }
+
+    pub(crate) fn is_hashed_since(&self, name: &str, time: Instant) -> bool {
+        self.hash_since(name, time).is_some()
+    }
+
+    /// Rot leaves a file's identity alone. So this takes a hash that began after the run ended, which many can share.
+    pub fn has_rotted(&self, name: &str, ended: Instant) -> bool {
+        let signed = Signed::of(&self.charter, name);
         let has_hash = |it: &&Kind| {
             signed.program || signed.bundle.is_some() || !signed.installed_paths(it).is_empty()
         };
         let kind = self.charter.fleet.kinds.get(name).filter(|it| it.command.is_some());
         let Some(kind) = kind.filter(has_hash) else { return false };
         let turn = self.renewing.lock().entry(name.to_owned()).or_default().clone();
-        let mut spent_until = turn.lock();
-        let last = self.verified.lock().get(name).map(|it| (it.began, it.took));
-        if last.is_some_and(|(began, _)| began > Some(asked)) {
+        let _turn = turn.lock();
+        if self.identities_since(name, Some(ended)).is_some() {
             return false;
         }
-        if let Some((_, took)) = last.filter(|it| it.1 > SLOW_HASH) {
-            let gap = (took * HASH_SPACING).min(LONGEST_PAUSE);
-            let is_early = |until: Instant| until > Instant::now() + gap * HASH_BURST;
-            while spent_until.is_some_and(is_early)
-                && Arc::strong_count(&turn) <= HASH_CROWD
-                && asked.elapsed() < gap
-            {
-                std::thread::sleep(SLOW_HASH);
-            }
-            let now = Instant::now();
-            *spent_until =
-                Some(spent_until.unwrap_or(now).clamp(now, now + gap * HASH_BURST) + gap);
-        }
-        self.verify(name, kind, Some(Instant::now()), self.identities_by(name, digest_of_all))
-            .is_some()
+        let shared = self.hash_since(name, ended).and_then(|other| {
+            let identities = self.identities_by(name, |_| digest_in(&other.identities));
+            let is_same = identities.first() == other.identities.first();
+            is_same.then_some((other.began, identities, Some(other.took)))
+        });
+        let own = || (Some(Instant::now()), self.identities_by(name, digest_of_all), None);
+        let (began, identities, took) = shared.unwrap_or_else(own);
+        self.verify(name, kind, began, identities, took).is_some()
     }
 
-    fn flaw(&self, name: &str, kind: &Kind) -> Option<String> {
-        let bundle = self.charter.clauses.bundles.get(name);
+    fn flaw(&self, name: &str, kind: &Kind, hashes_bundle: bool) -> Option<String> {
+        let bundle = self.charter.clauses.bundles.get(name).filter(|_| hashes_bundle);
         if let Some(cause) = bundle.and_then(|bundle| self.charter.depot.examine(bundle)) {
             return Some(cause.into());
         } else if kind
@@ -389,7 +401,7 @@ impl Guard {
             })
         };
         // A recent digest spares the walk. If it is out of date, the run only does not count.
-        let recent = |_: &Path| Some(known.as_ref()?.get(self.files(name).len())?.as_ref()?.size);
+        let recent = |_: &Path| digest_in(known.as_ref()?);
         let identity =
             known.as_ref().map(|_| take(&recent)).filter(|it| Some(it) == known.as_ref());
         let identity = identity.unwrap_or_else(|| take(&digest_of_all));
@@ -480,10 +492,10 @@ mod tests {
         charter.clauses.programs.insert("k".into(), blake3::hash(&bytes).to_string());
         let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
         fs::write(&program, &bytes).unwrap();
-        assert!(!guard.has_rotted("k"));
+        assert!(!guard.has_rotted("k", Instant::now()));
         bytes[0] = 0;
         File::options().write(true).open(program).unwrap().write_all(&bytes[..1]).unwrap();
-        assert!(guard.has_rotted("k"));
+        assert!(guard.has_rotted("k", Instant::now()));
     }
 
     #[test]
@@ -502,9 +514,33 @@ mod tests {
                 .lock()
                 .insert("k".into(), Verified { identities, began, took: LONGEST_PAUSE });
             for _ in ["the run that finds it", "one that ends later"] {
-                assert_eq!(guard.has_rotted("k"), is_found);
+                assert_eq!(guard.has_rotted("k", Instant::now()), is_found);
             }
             assert_eq!(guard.allows("k", &guard.identities("k")), !is_found);
+        }
+    }
+
+    #[test]
+    fn so_does_a_kind_with_the_same_bundle_and_no_other() {
+        for (bundle, ahead, is_found) in [("b", 3600, false), ("b", 0, true), ("c", 3600, true)] {
+            let dir = tempfile::tempdir().unwrap();
+            let text = fleet_text(&["a"], "[kind.j]\ncommand=['sh']\n[kind.k]\ncommand=['sh']");
+            let mut charter =
+                Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
+            for (kind, bundle) in [("j", "b"), ("k", bundle)] {
+                charter.clauses.bundles.insert(kind.into(), bundle.into());
+                let mark = charter.depot.mark(bundle);
+                fs::create_dir_all(mark.parent().unwrap()).unwrap();
+                fs::write(mark, "rot").unwrap();
+            }
+            let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
+            let (identities, began) =
+                (guard.identities("j"), Some(Instant::now() + Duration::from_secs(ahead)));
+            guard
+                .verified
+                .lock()
+                .insert("j".into(), Verified { identities, began, took: SLOW_HASH });
+            assert_eq!(guard.has_rotted("k", Instant::now()), is_found, "{bundle} {ahead}");
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use corvid_core::io::{Event, Job};
 use corvid_store::{Error, Result, Written};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::handle::{Handle, Input, on_disk};
 use crate::writer::HOUSEKEEPING_GAP;
@@ -72,19 +72,14 @@ impl Syncing {
 }
 
 impl Handle {
-    /// The job's slot takes the next one, unless many outputs wait already. Its own waits until this is dropped.
-    pub(crate) async fn vacate_slot(&self, job: &Job) -> SemaphorePermit<'_> {
-        let place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
-        self.tell(Event::Exited(job.id));
-        place
-    }
-
+    /// The job's slot takes the next one meanwhile, unless many outputs wait already.
     pub(crate) async fn output_synced(
         &self,
         job: &Job,
         all: impl IntoIterator<Item = Written>,
     ) -> Result<()> {
-        let _place = self.vacate_slot(job).await;
+        let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
+        self.tell(Event::Exited(job.id));
         // A job that was handed over ahead shows that the slots have other work meanwhile.
         let patience = if job.ahead { OUTPUT_PATIENCE } else { Duration::ZERO };
         self.synced_within(all, patience.div_f64(self.settings().time_scale())).await

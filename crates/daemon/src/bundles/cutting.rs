@@ -52,7 +52,9 @@ fn chunks(archive: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
 
 pub(super) fn hash_of(folder: &Path) -> io::Result<Hash> {
     let mut hasher = blake3::Hasher::new();
-    corvid_tree::pack(folder, &mut hasher).map_err(io::Error::other)?;
+    // The hash is several times slower on the archive's small and uneven pieces.
+    let buffered = BufWriter::with_capacity(256 << 10, &mut hasher);
+    corvid_tree::pack(folder, buffered).map_err(io::Error::other)?;
     Ok(hasher.finalize().into())
 }
 

@@ -2,6 +2,7 @@
 //! node's own threads touches them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use corvid_core::fleet::Kind;
 use corvid_runner::Reach;
@@ -27,6 +28,21 @@ impl<'a> Guarded<'a> {
         let (guard, name) = (self.guard.clone(), self.name.to_owned());
         let answer = self.reach.attempt(move || question(&guard, &name)).await;
         Ok(answer.inspect_err(|_| self.guard.note_refusal())?)
+    }
+
+    /// Asks what takes a hash from after this time. If that is slow, it first waits for others to share it.
+    pub async fn ask_in_turn<T: Send + 'static>(
+        &self,
+        since: Instant,
+        question: impl FnOnce(&Guard, &str) -> T + Send + 'static,
+    ) -> Result<T, JobError> {
+        let Self { guard, name, .. } = self;
+        let Some(took) = guard.slow_hash(name) else { return self.ask(question).await };
+        let mut turn = guard.turns.take(guard.program_of(name)).await;
+        if !guard.is_hashed_since(name, since) {
+            guard.turns.pause(&mut turn, guard.slow_hash(name).unwrap_or(took), since).await;
+        }
+        self.ask(question).await
     }
 
     /// Fails unless the program may run.
