@@ -25,4 +25,7 @@ machines have different builds, which is what an absolute path is for. A bundle 
 With both gone the cut copy does not run, but neither does any whole one: 19 of the 22 tests of vouches fail, most at a node's first start. Every unsigned fleet and every installed program would need a command first.
 And the usual command, `init --installed`, vouches for whatever is there when the file arrives, which is the same cut copy. So it was not taken.
 
+**It is a choice, and no limit,** as a second model judged. To refuse in both histories costs one command and no answer. `corvid installed` on the node is somebody's word that this copy is whole, which a start or a signed file is not.
+A hash beside the path in the fleet file would also do, where all machines have one build.
+
 **Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs. `known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind` shows what is left.

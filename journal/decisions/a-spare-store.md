@@ -53,6 +53,7 @@ Mounts that flapped under load, with kills and power cuts, lost none of some 4,9
 **What is left.** A node that is not root cannot see beneath a mount. If a disk that it has never used is mounted while it is down, what it had confirmed stays there until the node next runs without the disk. The log warns of it once.
 Until that mount it sees just what a node sees that will never get a disk, so no earlier rule can help. Afterwards it sees what it would if the operator had emptied the folder first, and then it must carry on.
 Only a store that never lay in `data/` would avoid that, and then to copy or delete `data/` would no longer move or wipe a node. It is the operator's replacing of a disk, and the shipped unit waits for one that `fstab` lists.
+A second model judged that a choice, and no limit. Besides another layout, the unit could look beneath the mount as root before each start, by `ExecStartPre=+`. Neither was built.
 The same holds for a stale copy of the node's whole folder beneath its disk, since the note on the disk is then out of sight.
 
 **Tests.** crates/corvid/tests/mounts.rs has each kind of mount on real nodes, and crates/store/tests/store/joining.rs has rot and a full disk during the merge.

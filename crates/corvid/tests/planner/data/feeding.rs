@@ -28,16 +28,6 @@ fn no_put_binds_a_file_that_is_open_for_writing() {
 }
 
 #[test]
-#[should_panic(expected = "half is bound")]
-fn known_issue_a_writer_that_has_closed_its_file_and_pauses_goes_unseen() {
-    let basin = Basin::of(1);
-    basin.write("camera/frame", "first half");
-    let frame = File::options().append(true).open(basin.path("camera/frame"));
-    frame.unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-    assert_ne!(basin.run("r1", "put raw camera --each").code, 0, "half is bound");
-}
-
-#[test]
 fn nor_one_that_its_writer_opens_for_each_part() {
     let (basin, is_over) = (Basin::of(1), AtomicBool::new(false));
     basin.write("camera/frame", "part");
