@@ -38,6 +38,9 @@ So now every path is held up from the first try, and one rule serves reads, writ
 I had argued that most scripts would then be interrupted. That was wrong: five scripts with pipelines, globs and Python took 1.00 to 1.05 starts for each of 55 to 180 runs, on a machine with a load of 70 on 32 cores.
 What a held call costs on an idle machine was not measured.
 
+It was right for programs that get many signals, as a second model found at a load of 100. Four that never touch `/tmp` took 3.1 to 4.0 starts for each of ten tasks, where they had taken the 2 of any unsure node:
+shell loops with background jobs, Perl that forks, and Python with a timer. All results were right. The rule stays, since the other gave a wrong result.
+
 Times and owners are now passed on, and extended attributes are not supported, as on some file systems. That lets `cp -a`, `tar x`, `ls -l` and `shutil.move` through.
 No process can change another's folder. So for a `cd`, the warden makes an empty *porch* of that name in the real folder, and lets the call through. Relative paths then lead to the stand-in as absolute ones do.
 Runs can share a porch, since none sees what is in it, and the last to leave removes it. One that a crash leaves stays empty.
@@ -57,5 +60,5 @@ A traced try that serves only as a survey could let the others run. It would bri
 - Without a listener too, a program that finds a file in the machine's folder is refused the reading unseen. Every program reads files, so none could run if that ended it.
 - A run gives no result if it starts a program from there, makes a symbolic link, pipe or socket there, renames a folder that it has entered, or has a 32-bit step.
 - A 32-bit program's own writes there are refused unseen.
-- A run whose held calls are interrupted in five tries in a row gives no result.
+- A run whose held calls are interrupted in five tries in a row gives no result. A loop of 30 background jobs that appends to a file there had none in 10 s, under either rule.
 - A program that walks the top folder of its inputs, hidden entries too, finds the stand-ins there.

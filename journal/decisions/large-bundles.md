@@ -70,14 +70,27 @@ Wrong results were then accepted until the node restarted, since a hash counted 
 
 Larger programs first got the last, which left a window of up to an hour. **Now a result counts only after a hash that began after its run ended,** at any size, and all that wait share one.
 
-What was reckoned against that has two answers. A run whose hash takes over 20 ms gives up its slot while it waits. And such hashes begin ten times as far apart as they take, and 10 s at most, unless 32 results wait. Three may come in a burst, so a short chain of tasks does not wait.
-So a busy kind costs a tenth of a thread for a hash of up to 1 s, where it cost a hundredth. Tiny tasks are bound to 64 results a hash.
+What was reckoned against that has two answers. A run whose hash takes over 20 ms gives up its slot while it waits. And such hashes begin ten times as far apart as they take, and 10 s at most, unless many results wait. Three may come in a burst, so a short chain of tasks does not wait.
+So a busy kind cost a tenth of a thread for a hash of up to 1 s, where it had cost a hundredth. Tiny tasks were bound to 64 results a hash.
 
 | A real node of 2 slots, 100 MB in 3,000 files, test builds, one run each on a busy machine | Before | After |
 | --- | --: | --: |
 | Wrong results of 10, after rot through a dirty mapping | 10 | 0 |
 | 300 tiny tasks | 4.5 s | 10.6 s |
 | The node's processor time for those | 1.1 s | 5.2 s |
+
+A second model then tried 339 MB in 7,900 files, with NumPy, SciPy, pandas, Matplotlib and scikit-learn. Tiny tasks kept one thread hashing while the slots stood still, and each kind hashed the same bundle by itself. Now:
+
+- A run that waits takes no thread, and 512 may wait, or 64 whose output is a file. Even a crowd of half that many leaves a pause as long as the hash. More would slow the core, which scans its jobs.
+- Kinds with one bundle share its hash.
+- The hash takes the archive in pieces of 256 kB. With that alone, a plan of one task cost 0.72 s of processor time for 0.87.
+- A start walks the bundle only if nothing has for 10 s. It had done so whenever the last hash was that old.
+
+| Four slots, test builds, one run each, a load of 100 on 32 cores | The node's processor time for a task, before | After | The plan's time, before | After |
+| --- | --: | --: | --: | --: |
+FIGURES
+
+A long task that ends alone still pays for a whole hash. Over half of that is the walks: one for the times, one for the bytes and one for the modes, which could be one.
 
 To hash only the files that a run opened would cost less. But the hash's own openings cannot be told from a task's, so with runs that overlap the set never shrinks.
 

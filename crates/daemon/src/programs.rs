@@ -122,6 +122,8 @@ struct Verified {
     /// Before the identities were taken, if that is known.
     began: Option<Instant>,
     took: Duration,
+    /// When the files were last seen to have these identities.
+    seen: Instant,
 }
 
 /// Judges the programs of one start, and notices one that is replaced under the running node, as
@@ -272,8 +274,9 @@ impl Guard {
         let hashing = Instant::now();
         let flaw = self.flaw(name, kind, shared.is_none());
         let took = hashing.elapsed().max(shared.unwrap_or_default());
+        let verified = Verified { identities, began, took, seen: Instant::now() };
         match flaw {
-            None => self.verified.lock().insert(name.into(), Verified { identities, began, took }),
+            None => self.verified.lock().insert(name.into(), verified),
             Some(_) => self.verified.lock().remove(name),
         };
         flaw
@@ -310,7 +313,7 @@ impl Guard {
         let Some(kind) = kind.filter(has_hash) else { return false };
         let turn = self.renewing.lock().entry(name.to_owned()).or_default().clone();
         let _turn = turn.lock();
-        if self.identities_since(name, Some(ended)).is_some() {
+        if self.identities_since(name, ended).is_some() {
             return false;
         }
         let shared = self.hash_since(name, ended).and_then(|other| {
@@ -392,8 +395,10 @@ impl Guard {
     pub fn baseline(&self, name: &str) -> Baseline {
         let is_restless = self.restless.lock().contains(name);
         let writes = is_restless.then(|| self.watch_writes(name)).flatten();
-        let (mut bundle, known) =
-            (None, self.identities_since(name, Instant::now().checked_sub(LONGEST_PAUSE)));
+        let is_recent = |it: &&Verified| it.seen.elapsed() < LONGEST_PAUSE;
+        let known =
+            self.verified.lock().get(name).filter(is_recent).map(|it| it.identities.clone());
+        let mut bundle = None;
         let mut take = |digest: &dyn Fn(&Path) -> Option<u64>| {
             self.identities_by(name, |folder| {
                 bundle = digest(folder).map(|state| Bundle { folder: folder.to_owned(), state });
@@ -404,12 +409,22 @@ impl Guard {
         let recent = |_: &Path| digest_in(known.as_ref()?);
         let identity =
             known.as_ref().map(|_| take(&recent)).filter(|it| Some(it) == known.as_ref());
-        let identity = identity.unwrap_or_else(|| take(&digest_of_all));
+        let identity = identity.unwrap_or_else(|| {
+            let all = take(&digest_of_all);
+            if let Some(it) = self.verified.lock().get_mut(name).filter(|it| it.identities == all) {
+                it.seen = Instant::now();
+            }
+            all
+        });
         Baseline { identity, bundle, writes }
     }
 
-    fn identities_since(&self, name: &str, time: Option<Instant>) -> Option<Identities> {
-        self.verified.lock().get(name).filter(|it| it.began > time).map(|it| it.identities.clone())
+    fn identities_since(&self, name: &str, time: Instant) -> Option<Identities> {
+        self.verified
+            .lock()
+            .get(name)
+            .filter(|it| it.began > Some(time))
+            .map(|it| it.identities.clone())
     }
 
     fn watch_writes(&self, name: &str) -> Option<OwnedFd> {
@@ -422,7 +437,7 @@ impl Guard {
 
     /// Whether the program is known to have had the same bytes from the baseline until its run ended.
     pub fn is_unchanged(&self, name: &str, since: Baseline, ended: Instant) -> bool {
-        let now = self.identities_since(name, Some(ended));
+        let now = self.identities_since(name, ended);
         let now = now.unwrap_or_else(|| self.identities_by(name, digest_of_all));
         if now == since.identity {
             return self.vouch_stands(name);
@@ -509,10 +524,10 @@ mod tests {
         fs::write(dir.path().join("p"), "rot").unwrap();
         for (ahead, is_found) in [(Duration::from_secs(3600), false), (Duration::ZERO, true)] {
             let (identities, began) = (guard.identities("k"), Some(Instant::now() + ahead));
-            guard
-                .verified
-                .lock()
-                .insert("k".into(), Verified { identities, began, took: LONGEST_PAUSE });
+            guard.verified.lock().insert(
+                "k".into(),
+                Verified { identities, began, took: LONGEST_PAUSE, seen: Instant::now() },
+            );
             for _ in ["the run that finds it", "one that ends later"] {
                 assert_eq!(guard.has_rotted("k", Instant::now()), is_found);
             }
@@ -536,10 +551,10 @@ mod tests {
             let guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
             let (identities, began) =
                 (guard.identities("j"), Some(Instant::now() + Duration::from_secs(ahead)));
-            guard
-                .verified
-                .lock()
-                .insert("j".into(), Verified { identities, began, took: SLOW_HASH });
+            guard.verified.lock().insert(
+                "j".into(),
+                Verified { identities, began, took: SLOW_HASH, seen: Instant::now() },
+            );
             assert_eq!(guard.has_rotted("k", Instant::now()), is_found, "{bundle} {ahead}");
         }
     }
