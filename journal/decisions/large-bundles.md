@@ -88,9 +88,15 @@ A second model then tried 339 MB in 7,900 files, with NumPy, SciPy, pandas, Matp
 
 | Four slots, test builds, one run each, a load of 100 on 32 cores | The node's processor time for a task, before | After | The plan's time, before | After |
 | --- | --: | --: | --: | --: |
-FIGURES
+| 600 tiny tasks | 58 ms | 5 ms | 72 s | 16 s |
+| 400 of 0.1 s | 78 ms | 7 ms | 80 s | 17 s |
+| 96 of 1 s | 83 ms | 37 ms | 42 s | 26 s |
+| The same in three kinds | 189 ms | 50 ms | 37 s | 35 s |
+| 8 of 20 s | 599 ms | 502 ms | 44 s | 42 s |
 
-A long task that ends alone still pays for a whole hash. Over half of that is the walks: one for the times, one for the bytes and one for the modes, which could be one.
+Without the last change, the rows had 5, 15, 49, 112 and 482 ms. The node now uses 0.10 to 0.20 of a thread in all, and used up to 0.49.
+
+A long task that ends alone still pays for a whole hash. That has three walks, for the times, the bytes and the modes, which could be one.
 
 To hash only the files that a run opened would cost less. But the hash's own openings cannot be told from a task's, so with runs that overlap the set never shrinks.
 
