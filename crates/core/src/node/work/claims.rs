@@ -329,7 +329,9 @@ impl WorkMut<'_> {
         let on_agenda = mine
             && cell.needs_run(block.verify, self.cx.attempts())
             && !cell.results().any(is_unsaved);
-        if on_agenda || !self.work.can_run(self.cx, block) {
+        // Others wait for this node's unsaved result. If that is lost, it claims even a task that it must hand on.
+        let can_run = self.work.can_run(self.cx, block);
+        if on_agenda || !(can_run || cell.results().any(is_unsaved)) {
             return Vec::new();
         }
         // A result of this node's that is not yet saved is worth running again only if it is lost.
@@ -344,8 +346,9 @@ impl WorkMut<'_> {
         };
         // A holder repeats its unsure run without a claim, which would give up on the first result.
         let repeats = mine && cell.may_repeat_on(self.cx.me, block.verify);
-        let may_claim =
-            !repeats && (!self.has_had_turn(self.cx.me, block, cell) || self.could_rescue(cell));
+        let may_claim = can_run
+            && !repeats
+            && (!self.has_had_turn(self.cx.me, block, cell) || self.could_rescue(cell));
         let parts = known.by_inputs(tasks, block);
         let having = |inputs: Inputs| {
             let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());
