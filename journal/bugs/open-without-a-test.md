@@ -3,6 +3,7 @@
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
+- **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 
 These are costs and gaps in the checks:
