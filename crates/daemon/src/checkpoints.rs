@@ -12,19 +12,12 @@ use tokio::task::spawn_blocking;
 use crate::handle::Handle;
 
 const LOOKING_GAP: Duration = Duration::from_secs(5);
-/// Kept inputs take at most one part in this many of the room that raw data could have.
-const KEPT_INPUT_SHARE: u64 = 4;
 
 pub async fn sweep(handle: Handle, runner: Arc<Runner>) {
+    handle.0.kept_inputs.runner.get_or_init(|| Arc::downgrade(&runner));
     loop {
         handle.0.lull.rest(LOOKING_GAP).await;
-        let kept = corvid_runner::kept_input_bytes(&handle.settings().work_folder());
-        if kept > 0 {
-            let wanted = kept * (KEPT_INPUT_SHARE - 1);
-            let room = handle.peek(move |node, now| node.inspect(now).room_to_put("", wanted));
-            let Ok(room) = room.await else { return };
-            runner.trim_kept_inputs(room.saturating_add(kept) / KEPT_INPUT_SHARE);
-        }
+        handle.keep_inputs_to_their_share().await;
         let mut files = corvid_runner::checkpoint_files(&handle.settings().work_folder());
         if files.is_empty() {
             continue;

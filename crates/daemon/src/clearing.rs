@@ -13,8 +13,8 @@ use tokio::sync::Mutex;
 use crate::handle::{Handle, on_disk};
 
 /// How long a write waits for the room of deleted copies to go back to the file system.
-const CLEARING: Duration = Duration::from_secs(5);
-const RECOUNT: Duration = Duration::from_millis(100);
+pub const CLEARING: Duration = Duration::from_secs(5);
+pub const RECOUNT: Duration = Duration::from_millis(100);
 /// Other writers can take the room first. And what is free shows no quota.
 const TRIES: usize = 8;
 
@@ -25,6 +25,7 @@ impl Handle {
         let (store, began) = (self.store(), Instant::now());
         let lacks = |bytes| store.room().is_ok_and(|room| room + store.staged_bytes() < bytes);
         while lacks(bytes) {
+            self.give_up_inputs_for(bytes).await;
             // It is asked each time, since it may have yet to measure that the file system is full.
             let asked = self.change(move |node, now| {
                 _ = node.command(now, Command::ExpectPuts(bytes));

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::event_log::{self, EventLog};
+use crate::kept_inputs::KeptInputs;
 use crate::lull::Lull;
 use crate::session::Link;
 use crate::settings::Settings;
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub places: Places,
     pub syncing: Syncing,
     pub lull: Lull,
+    pub kept_inputs: KeptInputs,
     pub notices: broadcast::Sender<Arc<[Notice]>>,
 }
 

@@ -20,6 +20,7 @@ pub mod fleet_file;
 mod handle;
 mod holding;
 mod jobs;
+mod kept_inputs;
 mod lull;
 pub mod mail;
 mod mount;

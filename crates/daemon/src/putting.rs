@@ -62,6 +62,7 @@ impl Handle {
     /// Gives each put's outcome, in order, once those that were taken are durable.
     pub async fn put(&self, puts: Vec<Put>) -> Result<Vec<Result<Reply, Refusal>>, Stopped> {
         let _place = self.0.places.puts.acquire().await.expect("it is never closed");
+        self.give_up_inputs_for(puts.iter().map(|put| put.bytes.blob.size).sum()).await;
         let mut written: Vec<_> = puts.iter().map(|put| put.bytes.written()).collect();
         let mut all: Vec<_> = puts.into_iter().map(|put| Progress::Ready(put, None)).collect();
         while all.iter().any(|put| matches!(put, Progress::Ready(..))) {

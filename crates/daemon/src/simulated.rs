@@ -101,6 +101,7 @@ impl Hall {
             places: Default::default(),
             syncing: Default::default(),
             lull: Default::default(),
+            kept_inputs: Default::default(),
             notices: tokio::sync::broadcast::Sender::new(1),
         }));
         Server { router: api::without_door(handle.clone()), handle, inputs }

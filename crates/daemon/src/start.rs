@@ -236,6 +236,7 @@ fn share(
         places: Places::default(),
         syncing: Syncing::default(),
         lull: Default::default(),
+        kept_inputs: Default::default(),
         notices: broadcast::Sender::new(NOTICE_BACKLOG),
     };
     shared.clock.set_drift(setup.clock_fault.drift_ppm);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use corvid_core::io::Event;
 use corvid_core::planted::Bug;
-use corvid_runner::{checkpoint_bytes, kept_input_bytes};
+use corvid_runner::checkpoint_bytes;
 use corvid_store::{Committer, Usage};
 
 use crate::handle::Handle;
@@ -110,6 +110,8 @@ impl Writer {
             tracing::warn!(%error, "cannot give freed room back");
         }
         self.committer.catch_up()?;
+        // First, so that the room of those that it leaves out is found free.
+        let kept_bytes = self.handle.0.kept_inputs.bytes();
         let Usage { metadata_bytes, free_bytes, garbage_bytes, staged_bytes, partial_bytes } =
             self.committer.usage()?;
         let data = self.handle.settings().data.display();
@@ -125,8 +127,9 @@ impl Writer {
         let free_bytes =
             free_bytes + garbage_bytes + partial_bytes + self.handle.counters().spool_bytes.get();
         let work = self.handle.settings().work_folder();
-        let metadata_bytes = metadata_bytes + checkpoint_bytes(&work) + kept_input_bytes(&work);
+        let metadata_bytes = metadata_bytes + checkpoint_bytes(&work) + kept_bytes;
         self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
+        self.handle.0.kept_inputs.counted.set(kept_bytes);
         Ok(())
     }
 }

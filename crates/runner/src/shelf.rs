@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 use corvid_protocol::io::Job;
 use corvid_protocol::pack::Blob;
@@ -25,7 +26,6 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct Copy {
     of: (Blob, InputForm),
-    /// Its name begins with the size.
     folder: TempDir,
     /// Of the verified bytes from which it was made.
     pub sum: Sum,
@@ -64,11 +64,18 @@ pub struct Shelf {
     most_bytes: u64,
     /// Those that no run has, the last used first.
     idle: Mutex<VecDeque<Copy>>,
+    /// Of those that are being deleted.
+    doomed_bytes: Arc<AtomicU64>,
 }
 
 impl Shelf {
     pub fn new(dir: &Path, most_bytes: u64) -> Self {
-        Self { dir: dir.join(FOLDER), most_bytes, idle: Mutex::default() }
+        Self {
+            dir: dir.join(FOLDER),
+            most_bytes,
+            idle: Mutex::default(),
+            doomed_bytes: Arc::default(),
+        }
     }
 
     /// Gives the largest inputs a place, until the others fit in memory. Each comes by its position.
@@ -89,7 +96,7 @@ impl Shelf {
                 Some(copy) => (copy, true),
                 None => {
                     fs::create_dir_all(&self.dir)?;
-                    let folder = TempDir::with_prefix_in(format!("{}-", file.size), &self.dir)?;
+                    let folder = TempDir::new_in(&self.dir)?;
                     (Copy { of, folder, sum: Sum::default() }, false)
                 }
             };
@@ -122,14 +129,19 @@ impl Shelf {
         let fits = |it: &&Copy| room.checked_sub(it.of.0.size).map(|left| room = left).is_some();
         let fitting = idle.iter().take_while(fits).count();
         if fitting < idle.len() {
-            let rest = idle.split_off(fitting);
-            spawn_blocking(|| drop(rest));
+            let (rest, doomed) = (idle.split_off(fitting), self.doomed_bytes.clone());
+            let bytes = bytes_of(&rest);
+            doomed.fetch_add(bytes, SeqCst);
+            spawn_blocking(move || (drop(rest), doomed.fetch_sub(bytes, SeqCst)));
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let idle = lock(&self.idle);
+        bytes_of(&idle) + self.doomed_bytes.load(SeqCst)
     }
 }
 
-/// What the copies take of the disk, given the runner's folder.
-pub fn kept_input_bytes(dir: &Path) -> u64 {
-    let size = |it: fs::DirEntry| it.file_name().to_str()?.split_once('-')?.0.parse::<u64>().ok();
-    fs::read_dir(dir.join(FOLDER)).into_iter().flatten().flatten().filter_map(size).sum()
+fn bytes_of(copies: &VecDeque<Copy>) -> u64 {
+    copies.iter().map(|it| it.of.0.size).sum()
 }

@@ -75,3 +75,26 @@ fn data_that_has_drained_and_left_the_rover_counts_as_saved() {
     let hash_of = |digit: &str| Hash::of(digit.repeat(10_000_000).as_bytes()).to_string();
     assert_eq!(["0", "1"].map(|digit| binding.is_saved(&hash_of(digit))), [true, false]);
 }
+
+#[test]
+fn a_kept_input_makes_way_for_raw_data_at_once() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'rover'\nrole = 'rover'\nstorage = '360 MB'\nslots = 1\n\
+         [kind.sum]\ncommand = ['cksum', '{inputs}']\nchecks_writes = true",
+    );
+    let client = basin.runtime.block_on(basin.fleet.node("rover").client()).unwrap();
+    let room = || {
+        let page = basin.runtime.block_on(client.metrics()).unwrap();
+        let figure = page.lines().find_map(|it| it.strip_prefix("corvid_room_bytes "));
+        figure.unwrap().parse::<u64>().unwrap()
+    };
+    let put = |name: &str, bytes| {
+        std::fs::File::create(basin.path(name)).unwrap().set_len(bytes).unwrap();
+        basin.run("rover", &format!("put {name} {name}")).exits(0);
+    };
+    put("map", 17_000_000);
+    let before = room();
+    basin.submit("rover", "p", &[("t", "sum", "inputs = ['map']")]).exits(0);
+    basin.until("rover", "get t --stale", |ran| ran.code == 0 && room() < before - 16_000_000);
+    put("frames", before - 8_000_000);
+}

@@ -47,6 +47,7 @@ impl Room {
         let all = || staging.bytes.load(Ordering::Relaxed).saturating_add(more);
         while size > UNASKED_BYTES && all() > self.known {
             let (name, all_bytes) = (self.name.clone(), all());
+            self.api.handle.give_up_inputs_for(all_bytes).await;
             let asked = self
                 .api
                 .handle

@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
@@ -39,18 +39,7 @@ impl Folder {
     pub fn enter(root: PathBuf) -> io::Result<Self> {
         let folder =
             Self { root: root.canonicalize()?, in_memory: false, bare_bytes: 0, has_mounts: false };
-        // It has inherited from the runner's folder, which tasks and operators can change.
-        attributes::reset(&folder.root, ROOT_MODE)?;
-        fs::create_dir(folder.run())?;
-        folder.furnish().map(|()| folder)
-    }
-
-    fn furnish(&self) -> io::Result<()> {
-        fs::create_dir(self.work())?;
-        env::set_current_dir(self.work())?;
-        // For paths that climb out of the working folder.
-        symlink("/proc", "../proc")?;
-        [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(fs::create_dir)
+        env::set_current_dir(folder.work()).map(|()| folder)
     }
 
     pub fn root(&self) -> &Path {
@@ -88,12 +77,12 @@ impl Folder {
         let taken = [INPUTS, DATA].map(Path::new).map(|it| (it, namespaces::take_mounts(it)));
         if wanted {
             namespaces::mount_memory(&self.run())?;
-            self.furnish()?;
+            furnish(&self.run())?;
             self.bare_bytes = namespaces::used_bytes(&self.run())?;
         } else {
             namespaces::unmount(&self.run())?;
-            env::set_current_dir(self.work())?;
         }
+        env::set_current_dir(self.work())?;
         self.in_memory = wanted;
         taken.into_iter().try_for_each(|(folder, mounts)| {
             mounts?.map_or(Ok(()), |it| namespaces::put_mounts(it, folder))
@@ -124,9 +113,28 @@ impl Folder {
     /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.
     pub fn clear(&self) -> io::Result<()> {
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
+        fs::remove_file(joins::BESIDE).or_else(ignore_missing)?;
         empty(Path::new(MADE))?;
         empty(&self.work())
     }
+}
+
+/// Makes a new folder ready for a warden. The node does it, under a mask of its own.
+pub fn furnish_slot(root: &Path) -> io::Result<()> {
+    // It has inherited from the runner's folder, which tasks and operators can change.
+    attributes::reset(root, ROOT_MODE)?;
+    make(&root.join("run"))?;
+    furnish(&root.join("run"))
+}
+
+fn furnish(run: &Path) -> io::Result<()> {
+    let work = run.join("work");
+    make(&work)?;
+    [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(|it| make(&work.join(it)))
+}
+
+fn make(folder: &Path) -> io::Result<()> {
+    fs::create_dir(folder).and_then(|()| reset(folder))
 }
 
 pub fn reset(folder: &Path) -> io::Result<()> {
@@ -148,20 +156,6 @@ pub fn blame(what: &str, error: corvid_tree::Error) -> Fault {
 
 pub fn ignore_missing(error: io::Error) -> io::Result<()> {
     if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
-}
-
-impl Drop for Folder {
-    fn drop(&mut self) {
-        if self.has_mounts {
-            let _ = env::set_current_dir(&self.root);
-            // The keeper does not know which of them the warden had mounted.
-            for name in ["run/in", "run/data", "run"] {
-                let _ = namespaces::unmount(&self.root.join(name));
-            }
-        }
-        // The node's next start removes whatever this cannot.
-        let _ = remove(&self.root);
-    }
 }
 
 /// Whether the files that the task has made, and others of these sizes, together exceed `limit_bytes`.

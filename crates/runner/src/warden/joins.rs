@@ -19,6 +19,8 @@ use crate::protocol::{INPUT_TIME, Program};
 pub const SPOILT: &str = "the program puts its working folder before a path that it was given, and \
     cannot start again with paths for that, since it has changed its inputs; have it take the paths \
     as they are";
+/// Only while a try needs it, since a backup may follow links.
+pub const BESIDE: &str = "../proc";
 /// Of a script, only so much is searched.
 const SCRIPT_BYTES: u64 = 256 << 10;
 
@@ -37,6 +39,9 @@ impl Joins {
     pub fn prepare(&mut self, program: &Path, words: &[String]) -> io::Result<()> {
         if *self == Self::Unseen && is_written(program, words) {
             *self = Self::ByLink;
+        }
+        if *self == Self::ByClimbing {
+            symlink("/proc", BESIDE)?;
         }
         if *self == Self::ByLink {
             fs::create_dir_all(link().with_file_name(""))?;

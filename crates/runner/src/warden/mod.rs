@@ -49,7 +49,7 @@ use serde::de::DeserializeOwned;
 
 use self::bundles::Bundles;
 use self::folder::Folder;
-pub use self::folder::empty_but_for;
+pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
 use self::joins::Joins;

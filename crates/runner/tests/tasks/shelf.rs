@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, io};
 
 use corvid_protocol::io::Job;
-use corvid_runner::{Input, kept_input_bytes};
+use corvid_runner::Input;
 
 use crate::job::job;
 use crate::rig::{Rig, bytes, every_layout, sh, text, until};
@@ -73,8 +73,9 @@ pub async fn kept_inputs_stay_within_their_room() {
         let seen = tasks[at].run(&rig, "od -An -N1 -tu1 $1 | tr -d ' ' > $0").await;
         assert_eq!(seen, (format!("{}\n", at + 1), is_new));
     }
-    let kept = || kept_input_bytes(&rig.path("tasks"));
-    until("two are left", || kept() == 2 * MAP_BYTES).await;
+    let kept =
+        || (rig.runner.kept_input_bytes(), fs::read_dir(rig.path("tasks/inputs")).unwrap().count());
+    until("two are left", || kept() == (2 * MAP_BYTES, 2)).await;
     rig.runner.trim_kept_inputs(0);
-    until("none is left", || kept() == 0).await;
+    until("none is left", || kept() == (0, 0)).await;
 }
