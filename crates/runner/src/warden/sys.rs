@@ -16,7 +16,7 @@ use std::time::Duration;
 use std::{env, fs, io, panic, ptr};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::Mode;
+use rustix::fs::{CWD, FallocateFlags, Mode, fallocate};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, UnshareFlags};
 use seccompiler::BpfProgramRef;
@@ -129,7 +129,7 @@ pub fn fork(launch: &Launch, main: impl FnOnce() -> u8 + panic::UnwindSafe) -> i
             CANNOT_RUN
         }
     };
-    // SAFETY: this ends the process, before any destructor can remove the warden's folder.
+    // SAFETY: this ends the process, before any of the warden's destructors can run.
     unsafe { libc::_exit(code.into()) }
 }
 
@@ -163,21 +163,29 @@ pub struct Holding {
 }
 
 /// Starts a sibling that makes one held call at once, and one for each byte. Makes system calls only.
+///
+/// It shares the warden's memory, since to copy that costs more than a tiny task.
 fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
-    // SAFETY: the copy has memory of its own, uses no owner of what it closes, and runs no destructor.
-    unsafe {
-        let copy = libc::syscall(libc::SYS_clone, libc::CLONE_PARENT | libc::SIGCHLD, 0, 0, 0, 0);
-        if let Some(teller) = Pid::from_raw(check(copy as c_int)?) {
-            return Ok(teller);
-        }
-        libc::syscall(libc::SYS_chdir, c"/".as_ptr(), 0, 0, 0, 0, UNHELD);
-        let _ = rustix::stdio::dup2_stdin(rung);
-        libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0, 0, 0, UNHELD);
-        while libc::fallocate(-1, 0, 0, 0) == 0 && libc::read(0, [0u8].as_mut_ptr().cast(), 1) == 1
-        {
-        }
-        libc::_exit(0)
+    extern "C" fn tell(rung: *mut c_void) -> c_int {
+        // SAFETY: it has descriptors of its own, and uses no owner of those that it closes. Until its
+        // first held call the others wait, so these may set `errno`. The later calls never do.
+        let bell = unsafe {
+            libc::syscall(libc::SYS_chdir, c"/".as_ptr(), 0, 0, 0, 0, UNHELD);
+            let _ = rustix::stdio::dup2_stdin(BorrowedFd::borrow_raw(rung.addr() as c_int));
+            libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0, 0, 0, UNHELD);
+            BorrowedFd::borrow_raw(libc::STDIN_FILENO)
+        };
+        while fallocate(CWD, FallocateFlags::empty(), 0, 0).is_ok()
+            && rustix::io::read(bell, &mut [0]) == Ok(1)
+        {}
+        0
     }
+    static mut STACK: [u128; STACK_BYTES / 16] = [0; _];
+    let flags = libc::CLONE_VM | libc::CLONE_PARENT | libc::SIGCHLD;
+    let rung = ptr::without_provenance_mut(rung.as_raw_fd() as usize);
+    // SAFETY: it writes only to that stack, whose last user was reaped with its `Listener`.
+    let teller = check(unsafe { libc::clone(tell, (&raw mut STACK).add(1).cast(), flags, rung) })?;
+    Ok(Pid::from_raw(teller).expect("clone gives the parent a positive id"))
 }
 
 /// Waits for a held call, unless that takes as long as a pause would.
@@ -267,7 +275,7 @@ fn is_awaited(result: c_int) -> io::Result<bool> {
 /// Tries something that cannot be undone in a copy of this process.
 pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
     match split() {
-        // SAFETY: this ends the process, before any destructor can remove the warden's folder.
+        // SAFETY: this ends the process, before any of the warden's destructors can run.
         Ok(None) => unsafe { libc::_exit((!attempt()).into()) },
         Ok(child) => process::waitpid(child, WaitOptions::empty())
             .is_ok_and(|ended| ended.is_some_and(|(_, status)| status.exit_status() == Some(0))),
@@ -291,7 +299,7 @@ pub fn assist(
             UnixStream::from_raw_fd(libc::STDIN_FILENO)
         })
     });
-    // SAFETY: this ends the process, before any destructor can remove the warden's folder.
+    // SAFETY: this ends the process, before any of the warden's destructors can run.
     unsafe { libc::_exit((!matches!(served, Ok(Ok(())))).into()) }
 }
 
