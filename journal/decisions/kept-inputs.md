@@ -35,8 +35,16 @@ Three real nodes on an idle machine. The first run on each lays the map out, and
 
 So the writes meet the aim, and the time is twice it. My guess that the sum was the limit was wrong, since the faster one gained nothing.
 
+## What a second model found
+
+It changed, cut, renamed, mapped and deleted a kept file and folder on a real node, as root, as `nobody` and without namespaces. It also planted rot and shared a map between two slots. Every later run read the true bytes.
+
+But a put was refused that fitted without the copy: 323 MB could be freed, of 340. Copies were trimmed only every five seconds, and only to a quarter of the room.
+Now a put that could need their room deletes them, and waits until the node has measured its disk again. A copy that a run has is not counted, like its other files.
+To hide copies from the node would have been simpler, but a store that is full of spare packs would then exceed its `storage` for good.
+
 ## What is left
 
 - The check reads the whole map. In a profile on a busy machine, that was over half of all time, and the kernel's copy half of that. A mapping would spare the copy, but a bad sector would then kill the node.
 - A run that is stopped loses its copies. One file of a large folder, and many inputs of under 1 MiB, are copied for each run.
-- `ln` of an input still fails, and `mv` of a large one, since they lie on mounts of their own.
+- `ln` of an input still fails, and `mv`, `rm` or `sed -i` of a large one, since they lie on mounts of their own.
