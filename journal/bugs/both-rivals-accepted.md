@@ -14,7 +14,7 @@ An earlier fix stays, for fleets in which both are accepted already: the plan wi
 
 **Tests.** `a_new_term_accepts_no_rival_of_what_the_old_one_has` and the two after it, in crates/core/tests/nodes/standing/rivals.rs. All three failed before the fix.
 
-**Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not destroyed. A witness that restarts begins its two sweeps again. `why` does not name this wait.
+**Cost.** Such plans [wait](../decisions/rivals-wait-for-witnesses.md) for the absent witnesses, and in some cases for every node that is not destroyed. A witness that restarts begins its two sweeps again. `why` names the nodes, and the cure for a retired one.
 
 **Retired nodes.** Sweeps pass them by. So if both nodes that knew of an acceptance were retired, the other plan won if it had more known voters. Counting voters was the first attempt, and spared 8 of 30 scripted histories.
 A wrong guess was that it takes two retirements. One is enough if the other node is restored from a backup, which is a loss that the promises cover.
@@ -25,6 +25,16 @@ The ended terms' own members can still rule it out. `no_rival_goes_on_if_all_tha
 
 **Open.** A node that was retired long before the plans began blocks them too. Only a wall clock says which came first. A plan would have to store which retirements its submitter knew, and no node could get the plan before those.
 `known_issue_a_node_that_was_retired_before_both_plans_holds_neither_up` is expected to fail.
+
+A second model weighed two ways to narrow that, and built neither, since each loosens a rule that no model check covers:
+
+| Option | What it still needs |
+| --- | --- |
+| The plan names the retirements that its submitter knew | Retirements must travel ahead of headers. A second submitter of the same id, even the retired node, may not have known them |
+| After a retirement, one node sweeps, and publishes the latest date of any plan that it then knows. A plan with a later date cannot have reached the retired node | It rests on no clock, and is the one to try. The dates must cover filed plans. A restored node must hear of the retirement before any vote. It does not serve fleets of over 128 nodes |
+
+**The current term.** The same model read that a lesser plan could still win after sweeps that passed retired members of the *open* term by, though those may have carried the greatest, which starts early.
+It takes two retirements just after a term has opened, and was not staged. Such members now hold the lesser plan up until their term has ended.
 
 **A later hole.** A witness that heard of both plans in one contact took up one before the other, and in that moment voted for it as if it had no rival. Read: it could have counted votes too.
 It now backs no plan while the base has votes for another of the same name that it has yet to take up.

@@ -393,6 +393,7 @@ fn about_task(
         Wait::Comparison => {
             "is saved, but its votes are split between runs that are not known to be the same".into()
         }
+        Wait::Rival(nodes) => about_rival(node, nodes),
         Wait::Term(nodes) => {
             let way_out = way_past_retired(node, &nodes, has_lost_witnesses);
             let nodes = list(nodes.into_iter().map(|id| who(node, id)));
@@ -409,6 +410,27 @@ fn about_task(
             format!("is saved, and needs {} from among {witnesses}{way_out}", count(needed, "more vote"))
         }
     }
+}
+
+fn about_rival(node: &Inspector, awaited: Vec<NodeId>) -> String {
+    let mut text = "is saved, but another plan of its file has votes too, and an absent node may \
+                    have accepted either"
+        .to_owned();
+    let (retired, absent): (Vec<_>, Vec<_>) =
+        awaited.into_iter().partition(|&id| node.is_retired(id));
+    if !absent.is_empty() {
+        text += &format!("; it waits for {}", list(absent.into_iter().map(|id| who(node, id))));
+    }
+    if let Some(&first) = retired.first() {
+        let name = |id| node.fleet().node(id).name.clone();
+        text += &format!(
+            "; no word can come from the retired {}, so give `corvid retire {} --destroyed` if \
+             its disk is gone, or else redo the plan",
+            list(retired.into_iter().map(name)),
+            name(first)
+        );
+    }
+    text
 }
 
 /// The input that a task's gate reads, and the condition.

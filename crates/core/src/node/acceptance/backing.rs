@@ -14,10 +14,13 @@ mod ended;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::ended::Ended;
+use super::Acceptance;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::task::{TaskCell, Vote, is_result};
 use crate::ledger::terms::{PanelId, Term, TermId};
 use crate::node::access::AcceptanceMut;
+use crate::node::context::Context;
+use crate::node::plans::Plans;
 use crate::sync::is_scoped;
 use crate::sync::sweeps::Ticket;
 
@@ -54,9 +57,9 @@ impl AcceptanceMut<'_> {
         if self.plans.rivals(plan).flat_map(cells).any(|(_, cell)| cell.is_decided()) {
             return Backing::Nothing;
         }
-        let contenders = self.contenders(plan);
+        let contenders = self.rivalry().contenders(plan);
         if !contenders.is_empty() {
-            return if self.winner(&contenders) == Some(plan) {
+            return if self.rivalry().winner(&contenders) == Some(plan) {
                 Backing::Vote
             } else {
                 Backing::Nothing
@@ -64,7 +67,9 @@ impl AcceptanceMut<'_> {
         }
         let sides = |counts: &dyn Fn(TermId) -> bool| {
             let counts = |cell: &TaskCell, vote: &Vote| counts(vote.term) && cell.binds(vote.run);
-            Vec::from_iter(self.plans.rivals(plan).chain([plan]).map(|id| self.side(id, counts)))
+            Vec::from_iter(
+                self.plans.rivals(plan).chain([plan]).map(|id| self.rivalry().side(id, counts)),
+            )
         };
         // A vote of a forgotten higher term can have replaced this start's own.
         if sides(&|it| it > term.id).iter().any(|it| it.0 != plan && it.1.contains(&self.cx.me)) {
@@ -88,6 +93,57 @@ impl AcceptanceMut<'_> {
             && found.keys().any(|&it| !self.plans.contains_key(&it) && name(it) == name(plan))
     }
 
+    fn rivalry(&self) -> Rivalry<'_> {
+        self.acceptance.rivalry(self.cx, self.plans)
+    }
+
+    /// Tells whether this start should answer the new term, so that contenders need not wait for sweeps.
+    pub(super) fn note_ended_terms(&mut self, panel: PanelId) -> bool {
+        // In a large fleet, answers travel without their plans' votes.
+        if self.cx.sync.is_scoped() || is_scoped(&self.cx.fleet, &self.cx.limits) {
+            return false;
+        }
+        let ended = self.acceptance.contests.ended.entry(panel).or_default();
+        let ledger = &self.cx.ledger;
+        ledger.terms(panel).is_some_and(|terms| ended.note(terms, self.cx.start, ledger))
+    }
+
+    /// Asks for the sweeps that contenders may need, and votes once there is a winner.
+    pub(super) fn review_contests(&mut self, plans: Vec<PlanId>) {
+        for plan in plans {
+            let (contenders, panel) =
+                (self.rivalry().contenders(plan), self.rivalry().panel_of(plan));
+            if contenders.len() < 2 || self.plans.is_carried(plan) || self.plans.is_outvoted(plan) {
+                continue;
+            }
+            let Contests { tickets, ended } = &mut self.acceptance.contests;
+            tickets.entry(contenders.clone()).or_insert_with(|| self.cx.sync.sweeps.ask());
+            if let Some(ended) = ended.get_mut(&panel) {
+                for &plan in &contenders {
+                    ended.review(plan, panel, self.cx.start, &self.cx.ledger);
+                }
+            }
+            if self.rivalry().winner(&contenders).is_some() {
+                self.count_votes(plan, 0..self.plans[&plan].header.tasks);
+            }
+        }
+    }
+}
+
+impl Acceptance {
+    pub fn rivalry<'a>(&'a self, cx: &'a Context, plans: &'a Plans) -> Rivalry<'a> {
+        Rivalry { contests: &self.contests, cx, plans }
+    }
+}
+
+/// Tells how rivals stand.
+pub struct Rivalry<'a> {
+    contests: &'a Contests,
+    cx: &'a Context,
+    plans: &'a Plans,
+}
+
+impl Rivalry<'_> {
     fn side(&self, plan: PlanId, counts: impl Fn(&TaskCell, &Vote) -> bool) -> Side {
         let cells = self.cx.ledger.tasks(plan, 0..self.plans[&plan].header.tasks);
         let votes = cells.flat_map(|(_, cell)| cell.votes.iter().map(move |vote| (cell, vote)));
@@ -113,54 +169,48 @@ impl AcceptanceMut<'_> {
     /// After the sweeps every member knows the same votes, and later ones only add to the winner's. Before
     /// them members may know different votes, so only the greatest id can win, and only while it leads.
     fn winner(&self, contenders: &BTreeSet<PlanId>) -> Option<PlanId> {
-        let Contests { tickets, ended } = &self.acceptance.contests;
-        let rank = |&id: &PlanId| (self.side(id, |_, _| true).1.len(), id);
-        let leader = contenders.iter().copied().max_by_key(rank)?;
-        let ended = ended.get(&self.panel_of(leader));
-        let is_out = |&plan: &PlanId| ended.is_some_and(|it| it.rules_out(plan));
-        let is_swept =
-            tickets.get(contenders).is_some_and(|&it| self.cx.sync.sweeps.has_passed(it));
+        let leader = self.leader(contenders)?;
+        let is_early = contenders.last() == Some(&leader) && self.stands_alone(leader, contenders);
+        let ticket = self.contests.tickets.get(contenders);
+        let is_swept = ticket.is_some_and(|&it| self.cx.sync.sweeps.has_passed(it))
+            && self.passed_by(leader, contenders).is_empty();
+        (is_early || is_swept).then_some(leader)
+    }
+
+    fn leader(&self, contenders: &BTreeSet<PlanId>) -> Option<PlanId> {
+        contenders.iter().copied().max_by_key(|&id| (self.side(id, |_, _| true).1.len(), id))
+    }
+
+    /// Whether the ended terms can have carried none of the others.
+    fn stands_alone(&self, leader: PlanId, contenders: &BTreeSet<PlanId>) -> bool {
+        let ended = self.contests.ended.get(&self.panel_of(leader));
+        contenders.iter().all(|&plan| plan == leader || ended.is_some_and(|it| it.rules_out(plan)))
+    }
+
+    /// The retired nodes that may know of another contender's acceptance. If no ended term can have
+    /// carried one, the members of this term still can, before the sweeps.
+    fn passed_by(&self, leader: PlanId, contenders: &BTreeSet<PlanId>) -> Vec<NodeId> {
         let ledger = &self.cx.ledger;
-        let may_go_on = match contenders.iter().filter(|&&it| it != leader).all(is_out) {
-            true => is_swept || contenders.last() == Some(&leader),
-            false => is_swept && ledger.retired().all(|(node, _)| ledger.is_destroyed(node)),
+        let terms = ledger.terms_of(leader).filter(|_| self.stands_alone(leader, contenders));
+        let may_know = |node: &NodeId| {
+            !ledger.is_destroyed(*node) && terms.is_none_or(|it| it.parties().contains(node))
         };
-        may_go_on.then_some(leader)
+        ledger.retired().map(|(node, _)| node).filter(may_know).collect()
+    }
+
+    /// If the plan contends and this node knows no winner, the nodes that it has yet to hear from.
+    pub fn awaited(&self, plan: PlanId) -> Option<Vec<NodeId>> {
+        let contenders = self.contenders(plan);
+        let is_open = contenders.len() > 1 && !self.plans.is_carried(plan);
+        let leader =
+            self.leader(&contenders).filter(|_| is_open && self.winner(&contenders).is_none())?;
+        let mut nodes = self.cx.sync.sweeps.unsigned(self.cx.fleet.nodes.len());
+        nodes.retain(|&node| !self.cx.is_retired(node));
+        Some([nodes, self.passed_by(leader, &contenders)].concat())
     }
 
     fn panel_of(&self, plan: PlanId) -> PanelId {
         PanelId::of(&self.plans[&plan].header.witnesses)
-    }
-
-    /// Tells whether this start should answer the new term, so that contenders need not wait for sweeps.
-    pub(super) fn note_ended_terms(&mut self, panel: PanelId) -> bool {
-        // In a large fleet, answers travel without their plans' votes.
-        if self.cx.sync.is_scoped() || is_scoped(&self.cx.fleet, &self.cx.limits) {
-            return false;
-        }
-        let ended = self.acceptance.contests.ended.entry(panel).or_default();
-        let ledger = &self.cx.ledger;
-        ledger.terms(panel).is_some_and(|terms| ended.note(terms, self.cx.start, ledger))
-    }
-
-    /// Asks for the sweeps that contenders may need, and votes once there is a winner.
-    pub(super) fn review_contests(&mut self, plans: Vec<PlanId>) {
-        for plan in plans {
-            let (contenders, panel) = (self.contenders(plan), self.panel_of(plan));
-            if contenders.len() < 2 || self.plans.is_carried(plan) || self.plans.is_outvoted(plan) {
-                continue;
-            }
-            let Contests { tickets, ended } = &mut self.acceptance.contests;
-            tickets.entry(contenders.clone()).or_insert_with(|| self.cx.sync.sweeps.ask());
-            if let Some(ended) = ended.get_mut(&panel) {
-                for &plan in &contenders {
-                    ended.review(plan, panel, self.cx.start, &self.cx.ledger);
-                }
-            }
-            if self.winner(&contenders).is_some() {
-                self.count_votes(plan, 0..self.plans[&plan].header.tasks);
-            }
-        }
     }
 }
 

@@ -82,6 +82,8 @@ pub enum Wait {
     FinalInputs,
     /// Answers from enough of these nodes for a new term to open.
     Term(Vec<NodeId>),
+    /// Word that no other plan of its file was accepted, from these nodes if this one can tell.
+    Rival(Vec<NodeId>),
     /// A node that has both of two runs that got votes, and finds them the same.
     Comparison,
     /// This many more votes, from among these members of the open term.
@@ -303,6 +305,10 @@ impl Inspector<'_> {
         let Some(base) = terms.base.as_ref().filter(|_| terms.proposed.is_empty()) else {
             return Wait::Term(terms.parties().into_iter().collect());
         };
+        let Node { cx, plans, acceptance, .. } = self.node;
+        if let Some(nodes) = acceptance.rivalry(cx, plans).awaited(task.plan) {
+            return Wait::Rival(nodes);
+        }
         let votes = || cell.binding_votes().filter(|vote| vote.term == base.term.id);
         let has_voted = |node| votes().any(|vote| vote.voter == node);
         let cast = base.term.seats.iter().filter(|seat| has_voted(seat.node)).count();

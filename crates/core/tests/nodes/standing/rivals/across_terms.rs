@@ -1,5 +1,7 @@
 //! Votes on rivals while terms change, contacts break off and nodes are retired.
 
+use corvid_core::node::inspect::Wait;
+
 use super::*;
 
 /// Node 0 has the plan with the lesser id, and node 1 the other.
@@ -102,46 +104,78 @@ fn meet_briefly(bench: &mut Bench, rng: &mut StdRng) {
     }
 }
 
-/// With restarts, and one restore.
-#[test]
-fn no_broken_contact_lets_two_of_three_rivals_be_accepted() {
+/// With restarts, and one restore. Retired nodes go on meeting those that will have them.
+fn accepted_after_broken_contacts(seed: u64, retires: bool) -> usize {
     const VERSIONS: [&str; NODES] = ["", "2", "", "2", "3", ""];
     let restart = |bench: &mut Bench, node: usize, backup: Option<_>| {
         let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
         kind.version = VERSIONS[node].into();
         bench.restart(node, backup.unwrap_or_else(|| bench.hosts[node].disk.clone()));
     };
-    for seed in 254..262 {
-        let (mut bench, mut rng) = (in_a_rollout(), StdRng::seed_from_u64(seed));
-        restart(&mut bench, 4, None);
-        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
-        regroup(&mut bench, &[]);
-        let file = |node: usize| file_of(VERSIONS[node], &[&format!("map{seed}")]);
-        let homes = [0, 1, 4].into_iter().take(2 + seed as usize % 2);
-        let plans = Vec::from_iter(homes.map(|node| bench.submit(node, &file(node))));
-        let victim = rng.random_range(0..NODES);
-        let mut backup = Some(bench.hosts[victim].disk.clone());
-        let pairs: [&[&[usize]]; 3] =
-            [&[&[0, 2], &[1, 3], &[4, 5]], &[&[0, 5], &[1, 3]], &[&[0, 2], &[1, 5]]];
-        regroup(&mut bench, pairs[rng.random_range(0..3)]);
-        for _ in 0..14 {
-            let sides = [(); NODES].map(|()| rng.random_range(0..3u8).min(1 + seed as u8 / 2 % 2));
-            let groups = [0, 1, 2].map(|it| Vec::from_iter((0..NODES).filter(|&n| sides[n] == it)));
-            if rng.random_bool(0.4) {
-                let groups = groups.each_ref().map(Vec::as_slice);
-                (0..rng.random_range(1..14)).for_each(|_| regroup(&mut bench, &groups));
-            } else {
-                meet_briefly(&mut bench, &mut rng);
-            }
-            if rng.random_bool(0.15) {
-                restart(&mut bench, rng.random_range(0..NODES), None);
-            } else if rng.random_bool(0.1) && backup.is_some() {
-                restart(&mut bench, victim, backup.take());
+    let (mut bench, mut rng) = (in_a_rollout(), StdRng::seed_from_u64(seed));
+    restart(&mut bench, 4, None);
+    (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    regroup(&mut bench, &[]);
+    let file = |node: usize| file_of(VERSIONS[node], &[&format!("map{seed}")]);
+    let homes = [0, 1, 4].into_iter().take(2 + seed as usize % 2);
+    let plans = Vec::from_iter(homes.map(|node| bench.submit(node, &file(node))));
+    let victim = rng.random_range(0..NODES);
+    let mut backup = Some(bench.hosts[victim].disk.clone());
+    let pairs: [&[&[usize]]; 3] =
+        [&[&[0, 2], &[1, 3], &[4, 5]], &[&[0, 5], &[1, 3]], &[&[0, 2], &[1, 5]]];
+    regroup(&mut bench, pairs[rng.random_range(0..3)]);
+    for _ in 0..14 {
+        let sides = [(); NODES].map(|()| rng.random_range(0..3u8).min(1 + seed as u8 / 2 % 2));
+        let groups = [0, 1, 2].map(|it| Vec::from_iter((0..NODES).filter(|&n| sides[n] == it)));
+        if rng.random_bool(0.4) {
+            let groups = groups.each_ref().map(Vec::as_slice);
+            (0..rng.random_range(1..14)).for_each(|_| regroup(&mut bench, &groups));
+        } else {
+            meet_briefly(&mut bench, &mut rng);
+        }
+        if rng.random_bool(0.15) {
+            restart(&mut bench, rng.random_range(0..NODES), None);
+        } else if rng.random_bool(0.1) && backup.is_some() {
+            restart(&mut bench, victim, backup.take());
+        }
+        for _ in (0..2).filter(|_| retires) {
+            let [at, lost] = [(); 2].map(|()| rng.random_range(0..NODES));
+            if at != lost && rng.random_bool(0.1) {
+                bench.command(at, Command::Retire(NodeId(lost as u16))).unwrap();
             }
         }
-        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4, 5]]));
-        assert_eq!(accepted_among(&bench, &plans).len(), 1, "seed {seed}");
     }
+    (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4, 5]]));
+    accepted_among(&bench, &plans).len()
+}
+
+#[test]
+fn no_broken_contact_lets_two_of_three_rivals_be_accepted() {
+    for seed in 254..262 {
+        assert_eq!(accepted_after_broken_contacts(seed, false), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_any_retirement() {
+    let accepted = Vec::from_iter((1028..1034).map(|it| accepted_after_broken_contacts(it, true)));
+    assert_eq!(accepted.iter().max(), Some(&1), "{accepted:?}");
+}
+
+#[test]
+fn a_task_of_contending_rivals_names_the_nodes_that_it_waits_for() {
+    let (mut bench, plans) = submitted_in_order();
+    regroup(&mut bench, &[&[0, 2], &[1, 3]]);
+    let wait_after_meetings = |bench: &mut Bench| {
+        (0..32).for_each(|_| regroup(bench, &[&[0, 1, 2, 3, 5]]));
+        let host = &bench.hosts[1];
+        host.node.inspect(bench.now - host.born).wait(TaskId { plan: plans[1], index: 0 })
+    };
+    assert_eq!(wait_after_meetings(&mut bench), Wait::Rival(vec![NodeId(4)]));
+    bench.command(2, Command::Retire(NodeId(4))).unwrap();
+    assert_eq!(wait_after_meetings(&mut bench), Wait::Rival(vec![NodeId(4)]));
+    bench.command(2, Command::RetireDestroyed(NodeId(4))).unwrap();
+    assert_eq!(wait_after_meetings(&mut bench), Wait::Nothing);
 }
 
 #[test]
