@@ -23,6 +23,9 @@ Also *dropping* a member that is heard by letter was built and lost. Each side o
 **What is left.** If most first witnesses restart more often than a round trip between any two takes, no term opens.
 [Later seeds](terms-after-a-calm.md) showed a fault in each of the last two changes.
 
+No rule can end that. Unless two starts are known to have been alive together, each may have answered from an empty disk, with a repair in between. Answering again proves no more, since the disks can be lost again.
+The rule could be narrowed: starts that have heard of *each other* were alive together, whomever the proposer asked. That would about halve how long they must last. Answers would have to list what they had heard, and it was not built.
+
 ## Sweeps
 
 A keeper needed two [sweeps](../decisions/sweeps.md) within one start, and a signer had to pass one on before it restarted. With nightly restarts, released data stayed until its room was needed.
