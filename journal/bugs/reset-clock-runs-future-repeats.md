@@ -17,10 +17,15 @@ and other nodes would run a misdated repeat at once. So while the doubt lasts th
 A file can also give the first repeat a mission time, which no clock changes. Refusing a file without one was rejected for the reason above.
 
 **The third fix.** A node that restarted before it met another forgot when it took the plan. It now stores how long it has run since, and how long its wall clock says that it was off. A clock that keeps its error times a stop rightly.
-One that went back counts the stop as nothing. So does one whose stop would date the plan before the time that was then on the disk. A restored disk drops the record if peers have later repeats.
+One that went back counts the stop as nothing. So does one whose stop would date the plan before the time that was then on the disk.
+
+**The fourth fix.** A second model restored a backup that had that record, with the clock set forward. In 9 of 24 scripted histories the whole fleet then ran up to ten repeats early, though it had the true date.
+A peer's clock ends the doubt before its news comes, and headers come before definitions. So the node dated the plan anew, or made its repeats again by the old date, and a date can only fall.
+It now waits until it has caught up, and takes the date from the header of any later repeat. Until then a repeat falls due only by the clock that dated the plan, or by running time if the disk did.
+`a_restored_backup_does_not_date_a_standing_plan_again` and the test after it have those histories.
 
 **What no rule can tell.** If the clock changes during a stop, nothing has timed that stop: no other node knew the start, and the disk and the new reading are the same after a minute as after a sol.
-The repeats are then late by the stop. They are early only if the clock was behind, yet not behind the disk, and was then set forward, which looks just like a long stop. `submit` warns. An archive, or a fleet's only other node, goes by its own clock.
+The repeats are then late by the stop. They are early only if the clock was not behind the disk, and was then set forward, which looks just like a long stop. A restored node that meets nobody cannot tell that either. `submit` warns. An archive, or a fleet's only other node, goes by its own clock.
 
 **Test.** `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` and `a_fast_clock_makes_no_repeat_late` in crates/core/tests/nodes/wall_clocks.rs failed before.
 `a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted` was the expected failure, and the test after it has stops and corrections.

@@ -119,6 +119,44 @@ fn the_period_is_kept_over_a_stop_or_a_correction_of_the_clock() {
     }
 }
 
+/// Node 0 takes a plan with the first error, in sols, and is backed up before the others give that its
+/// true date. It is restored with the second error, and stays `alone` for a while.
+fn accepted_after_a_restore([first, second]: [i64; 2], alone: Millis) -> Vec<usize> {
+    let (mut bench, period) = (on_sol_20(), 8 * HOUR);
+    let disk = bench.hosts[0].disk.clone();
+    bench.wait(3 * SOL);
+    bench.restart_with_wall(0, disk, bench.now.saturating_add_signed(first * SOL as i64));
+    bench.submit(0, &standing(&bench, period, &[]));
+    let taken = bench.now;
+    run_for(&mut bench, HOUR);
+    let backup = bench.hosts[0].disk.clone();
+    bench.link_all();
+    run_for(&mut bench, period + HOUR);
+    bench.restart_with_wall(0, backup, bench.now.saturating_add_signed(second * SOL as i64));
+    run_for(&mut bench, alone);
+    bench.link_all();
+    bench.drain();
+    let accepted = (2..5).map(|periods| {
+        assert!(bench.run_until(|it| it.now >= taken + periods * period + period * 3 / 4));
+        bench.accepted.len()
+    });
+    accepted.collect()
+}
+
+#[test]
+fn a_restored_backup_does_not_date_a_standing_plan_again() {
+    for errors in [[-10, 1], [-1, 0], [-1, 1], [3, 0]] {
+        assert_eq!(accepted_after_a_restore(errors, 0), [3, 4, 5], "{errors:?}");
+    }
+}
+
+#[test]
+fn nor_does_it_make_repeats_early_before_it_meets_the_others() {
+    for errors in [[-10, 0], [-10, 1], [0, 1], [-1, -1]] {
+        assert_eq!(accepted_after_a_restore(errors, 9 * HOUR), [3, 4, 5], "{errors:?}");
+    }
+}
+
 #[test]
 fn a_node_that_doubts_its_clock_keeps_the_period_through_a_cut_and_after_it() {
     for error in [WRONG[0], WRONG[1], 0] {

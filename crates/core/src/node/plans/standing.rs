@@ -438,12 +438,13 @@ impl PlansMut<'_> {
         // After a long absence the missed repeats are made a few at a time, and their tasks run late.
         for _ in 0..=MOST_AHEAD {
             let chain = self.plans.standing.chain(standing)?;
-            let latest = chain.latest.0;
+            let (latest, id) = (chain.latest.0, chain.latest.1.standing);
             let (known, ahead) = (self.plans.get(&latest)?, self.time_ahead(latest)?);
             let number = chain.next_to_make(self.cx, 0)?;
             let begins = chain.beginning_of(number);
-            if begins.saturating_sub(ahead) > self.cx.sure_time() {
-                return Some(begins - ahead);
+            let due = begins.saturating_sub(ahead).saturating_add(self.lead_over_date(id));
+            if due > self.cx.sure_time() {
+                return Some(due);
             }
             // An old repeat may have been made, and its definition not be here.
             let is_old = number < chain.first_open(self.cx.mission_time());
@@ -453,6 +454,7 @@ impl PlansMut<'_> {
             let plan = known.plan.repeated(number, &self.cx.fleet)?.ok().filter(is_new);
             if let Some(plan) = plan.filter(|plan| self.has_free_names(plan)) {
                 let plan = self.plans.brought_up_to_date(self.cx, plan, Some(&known.plan));
+                self.note_made(id, number);
                 self.make_repeat(latest, plan, begins);
             }
             self.plans.standing.chain_mut(standing)?.deal_with(number);

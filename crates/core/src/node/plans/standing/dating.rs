@@ -4,6 +4,7 @@
 //! ahead. Once its clock is borne out or corrected, it knows how long ago it took the plan. Over a
 //! restart, a wrong clock still tells how long the node was off, unless it was set meanwhile.
 
+use super::Chain;
 use crate::io::Write;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
@@ -54,28 +55,67 @@ impl PlansMut<'_> {
         for old in undated {
             let (standing, until) = (old.standing, self.cx.wall.wall_time(self.cx.now));
             let Some(chain) = self.plans.standing.chain(standing) else { continue };
-            let (latest, ran) = (chain.latest.1.number, old.ran + (until - old.until));
-            if self.cx.doubts_clock() {
-                if latest != old.latest || ran > old.ran + TOLERATED_ERROR {
-                    let new = Undated { latest, ran, until, ..old };
-                    self.plans.standing.undated.insert(standing, new);
+            let ran = old.ran + (until - old.until);
+            // A peer's clock ends the doubt before its news has come.
+            let is_informed = self.cx.caught_up()
+                || self.cx.has_looked_around() && self.transport.peers().is_empty();
+            // If peers have later repeats, this disk is old, and the plan has its date.
+            let known = self.beginning_by_later_repeats(chain, old.latest);
+            if known.is_none() && (self.cx.doubts_clock() || !is_informed) {
+                if ran > old.ran + TOLERATED_ERROR {
+                    self.plans.standing.undated.insert(standing, Undated { ran, until, ..old });
                     self.write_undated();
                 }
-            } else if self.cx.has_looked_around() {
-                self.plans.standing.undated.remove(&standing);
-                self.write_undated();
-                // If peers have later repeats, this disk is old, and the plan has its date.
-                if latest == old.latest {
-                    let by_running = self.cx.mission_time().saturating_sub(ran);
-                    let by_wall = by_running.saturating_sub(old.stopped);
-                    // A clock that was set forward makes a stop seem longer than it can have been.
-                    let is_possible = by_wall + TOLERATED_ERROR >= old.earliest;
-                    self.date(standing, if is_possible { by_wall } else { by_running });
-                }
-                // Other nodes get the true date with the next repeat.
-                self.make_repeats(standing);
-                self.plans.standing.review_soon();
+                continue;
             }
+            self.plans.standing.undated.remove(&standing);
+            self.write_undated();
+            if let Some((begins, chain)) = known.zip(self.plans.standing.chain_mut(standing)) {
+                chain.begins = begins;
+            } else {
+                let by_running = self.cx.mission_time().saturating_sub(ran);
+                let by_wall = by_running.saturating_sub(old.stopped);
+                // A clock that was set forward makes a stop seem longer than it can have been.
+                let is_possible = by_wall + TOLERATED_ERROR >= old.earliest;
+                self.date(standing, if is_possible { by_wall } else { by_running });
+            }
+            // Other nodes get the true date with the next repeat.
+            self.make_repeats(standing);
+            self.plans.standing.review_soon();
+        }
+    }
+
+    /// When the latest repeat that this node can read begins, if it knows of any that it did not make in doubt.
+    fn beginning_by_later_repeats(&self, chain: &Chain, made: u32) -> Option<Millis> {
+        let (plan, repeat) = &chain.latest;
+        let homes = &self.cx.ledger.header(*plan)?.homes;
+        let headers = self.plans.undefined().filter_map(|id| self.cx.ledger.header(id));
+        let later = headers.filter(|it| it.homes.iter().any(|home| homes.contains(home)));
+        let later = later.filter_map(|header| {
+            let number = header.name.strip_prefix(&repeat.name)?.strip_prefix('-')?;
+            let ahead = number.parse::<u32>().ok()?.checked_sub(repeat.number)?;
+            (ahead > 0).then_some((ahead, header.submitted))
+        });
+        let by_headers = later.max().map(|(ahead, begins)| {
+            begins.saturating_sub(repeat.period.saturating_mul(ahead.into()))
+        });
+        by_headers.or((repeat.number > made).then_some(chain.begins))
+    }
+
+    /// How far the sure time is ahead of the clock by which an undated plan's repeats fall due. That
+    /// is the clock which dated it, or only the node's running time if the disk did.
+    pub(super) fn lead_over_date(&self, standing: StandingId) -> Millis {
+        let Some(it) = self.plans.standing.undated.get(&standing) else { return 0 };
+        let wall = self.cx.wall.wall_time(self.cx.now);
+        let is_by_disk = it.until < it.earliest + it.ran + it.stopped;
+        let time = if is_by_disk { it.earliest + it.ran + (wall - it.until) } else { wall };
+        self.cx.sure_time().saturating_sub(time)
+    }
+
+    pub(super) fn note_made(&mut self, standing: StandingId, number: u32) {
+        if let Some(it) = self.plans.standing.undated.get_mut(&standing) {
+            it.latest = it.latest.max(number);
+            self.write_undated();
         }
     }
 
