@@ -43,9 +43,9 @@ impl Places {
 /// Gives a fleet that was just read what the lines below its file say.
 pub(crate) fn apply(places: Option<&Places>, fleet: &mut Fleet) {
     let Some(Places { since, group }) = places else {
-        // Nothing tells under which release such a fleet began.
-        let is_placeless = fleet.escrow.places.is_empty();
-        fleet.escrow.since = if is_placeless { Since::Never } else { Since::EarlierFounding };
+        if fleet.escrow.places.is_empty() {
+            fleet.escrow = none();
+        }
         return;
     };
     fleet.escrow.since = *since;

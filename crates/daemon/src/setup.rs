@@ -194,8 +194,7 @@ impl Setup {
         };
         // `init` does this for a fleet that it makes. In any other, only the nodes of a rehearsal
         // are sure to have one forecast from first to last.
-        let is_new = settings.rehearsal.is_some() && !was_made;
-        if is_new && (fleet.group_by(&forecast) || !fleet.escrow.places.is_empty()) {
+        if settings.rehearsal.is_some() && !was_made && fleet.group_by(&forecast) {
             fleet.escrow.since = Since::Founding;
         }
         let clock_fault = settings.clock_fault()?;

@@ -1,14 +1,11 @@
 //! Basins and teams, from the first signed file to the later ones.
 
 use std::fs;
-use std::path::Path;
 
 use corvid_core::fleet::{Escrow, Since};
 use corvid_core::ids::NodeId;
-use corvid_daemon::charter::Charter;
 use corvid_daemon::{Settings, Setup};
 use corvid_deploy::{Request, Summary, init, node_dir};
-use corvid_formats::Source;
 use tempfile::TempDir;
 
 struct Desk(TempDir);
@@ -67,20 +64,6 @@ fn teams_that_come_from_the_forecast_outlast_files_that_do_not_name_them() {
     for _ in 0..2 {
         assert_eq!(desk.escrow().unwrap(), first);
     }
-}
-
-#[test]
-fn only_a_new_fleet_gives_one_rovers_urgent_plans_to_its_team() {
-    let (desk, teamed) = (Desk::new(), fleet("team='a'", "team='b'"));
-    desk.init(&teamed, false).unwrap();
-    let signed = fs::read_to_string(desk.settings().fleet).unwrap();
-    let has_panel = |text: &str| {
-        let charter = Charter::parse(&Source::new(Path::new("fleet.toml"), text)).unwrap();
-        charter.fleet.urgent_panel(NodeId(5)).is_some()
-    };
-    assert!(has_panel(&signed));
-    // As 0.6.0 signed it, and as nobody did.
-    assert!(!has_panel(&signed.replace("first-plan", "founding")) && !has_panel(&teamed));
 }
 
 #[test]

@@ -101,8 +101,12 @@ pub fn draw(shape: &Shape, survey: &Survey) -> (String, Vec<Submission>) {
             if k % 2 == 0 {
                 plans.push(plan(name, dawn, stops.iter().map(|it| it.tasks(dawn)).collect()));
             } else {
-                let live =
-                    |(n, it): (_, &Stop)| plan(format!("{name}-{n}"), it.at, it.tasks(it.at));
+                // As `submit` advises for an urgent plan that is near one rover.
+                let mates = Vec::from_iter(team.rovers.clone().map(rover));
+                let live = |(n, it): (_, &Stop)| {
+                    let blocks = format!("witnesses = {mates:?}\n{}", it.tasks(it.at));
+                    plan(format!("{name}-{n}"), it.at, blocks)
+                };
                 plans.extend(stops.iter().enumerate().map(live));
             }
         }

@@ -33,11 +33,7 @@ pub struct Place {
 #[serde(rename_all = "lowercase")]
 pub enum Since {
     #[default]
-    #[serde(rename = "first-plan")]
     Founding,
-    /// The same, in a fleet that began before one rover's urgent plans went to its team.
-    #[serde(rename = "founding")]
-    EarlierFounding,
     /// Its nodes gained their places later, so it may have plans with other witnesses.
     Handover,
     /// It began under a release without places, and has gained none.
@@ -74,12 +70,6 @@ impl Fleet {
     /// The same before the fleet had places.
     pub fn plain_witnesses(&self, named: &[NodeId]) -> Vec<NodeId> {
         if named.is_empty() { self.own_panel() } else { ascending(named.into()) }
-    }
-
-    /// The panel of a rover's team, if an urgent plan that is near only that rover goes to it.
-    pub fn urgent_panel(&self, node: NodeId) -> Option<Vec<NodeId>> {
-        let panel = self.team_panel(self.place(node), self.known_with(node));
-        panel.filter(|_| self.escrow.since == Since::Founding)
     }
 
     /// The panel of the whole fleet.

@@ -128,18 +128,9 @@ impl Plan {
         names.filter_map(|name| self.nodes.get(&name).copied()).chain(home).collect()
     }
 
-    /// Whether some task has the highest priority, or at most an hour. Plans' ids rest on this.
+    /// Whether some task has the highest priority, or at most an hour.
     pub fn is_urgent(&self) -> bool {
         self.blocks.iter().any(|it| it.priority >= MAX_PRIORITY || it.deadline <= HOUR)
-    }
-
-    /// The first witnesses that follow from the plan and the fleet file.
-    pub fn first_witnesses(&self, fleet: &Fleet) -> Vec<NodeId> {
-        let (named, nears) = (&self.def.witnesses, self.nears());
-        let lone =
-            nears.first().filter(|_| named.is_empty() && nears.len() == 1 && self.is_urgent());
-        let of_team = lone.and_then(|&node| fleet.urgent_panel(node));
-        of_team.unwrap_or_else(|| fleet.witnesses_for(named, &nears))
     }
 
     fn check_witnesses(&self, fleet: &Fleet) -> Result<(), String> {

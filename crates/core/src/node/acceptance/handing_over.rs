@@ -47,9 +47,8 @@ impl AcceptanceMut<'_> {
 impl Selection<'_> {
     /// The plan's first witnesses, unless another node might take others.
     pub(super) fn first_witnesses(&self, plan: &Plan) -> Result<Vec<NodeId>, Refusal> {
-        let fleet = &self.cx.fleet;
-        let (old, new) =
-            (fleet.plain_witnesses(&plan.def().witnesses), plan.first_witnesses(fleet));
+        let (fleet, named) = (&self.cx.fleet, &plan.def().witnesses);
+        let (old, new) = (fleet.plain_witnesses(named), fleet.witnesses_for(named, &plan.nears()));
         let handover = self.cx.ledger.handover();
         if handover.lists(PlanId::of(plan.content_hash(), &old)) {
             return Ok(old);

@@ -82,32 +82,57 @@ fn urgent(near: &str) -> Script {
 }
 
 #[test]
-fn a_rovers_urgent_plan_for_itself_waits_for_no_lander() -> Outcome {
-    let mut world = urgent("near = 'rover-9'").start();
-    let (team, [lander]) = (world.ids(TEAM), world.ids(["lander-1"]));
-    world.connect_all(&team, FAST);
-    world.run_for(HOUR)?;
-    let (plan, warnings) = super::submit(&mut world, team[3], &[])?;
-    assert_eq!(warnings, [""; 0]);
-    assert!(world.wait_for(10 * MINUTE, super::is_accepted)?);
-    assert_eq!(super::submit(&mut world, lander, &[])?.0, plan);
+fn a_landers_urgent_plan_for_one_rover_waits_for_no_absent_team() -> Outcome {
+    for is_destroyed in [false, true] {
+        let mut world = urgent("near = 'rover-9'").start();
+        let (team, landers) = (world.ids(TEAM), world.ids(LANDERS));
+        world.connect_all(&everyone(&world), FAST);
+        world.run_for(HOUR)?;
+        let others = Vec::from_iter(everyone(&world).into_iter().filter(|it| !team.contains(it)));
+        keep_only(&mut world, &others);
+        for &node in team.iter().filter(|_| is_destroyed) {
+            world.inject(node, FaultKind::Destroy);
+        }
+        assert_eq!(super::submit(&mut world, landers[0], &[])?.1, [""; 0]);
+        assert!(world.wait_for(24 * HOUR, super::is_accepted)?, "destroyed: {is_destroyed}");
+    }
     Ok(())
 }
 
 #[test]
-fn an_urgent_plan_that_names_no_rover_is_given_the_line_that_keeps_its_votes_near() -> Outcome {
-    let start = || {
-        let mut world = urgent("").start();
-        world.connect_all(&world.ids(TEAM), FAST);
-        world.run_for(HOUR).map(|()| world)
-    };
-    let (mut warned, mut cured) = (start()?, start()?);
-    let [rover] = warned.ids(["rover-9"]);
-    let (_, warnings) = super::submit(&mut warned, rover, &[])?;
-    assert!(!warned.wait_for(HOUR, super::is_accepted)?);
-    let named = super::witnesses_in(&warned, &warnings.concat());
-    assert_eq!(super::submit(&mut cured, rover, &named)?.1, [""; 0]);
-    assert!(cured.wait_for(10 * MINUTE, super::is_accepted)?);
+fn nor_does_it_take_the_votes_on_the_teams_own_plans_away() -> Outcome {
+    let waiting = urgent(
+        "near = 'rover-9'\n[[tasks]]\nname = 'later'\nkind = 'work'\ninputs = ['never']\n\
+        runtime = '1m'\noutput_size = '1 kB'\ndeadline = '9d'",
+    );
+    let mut world = submit(waiting, "own", "40h", "rover-7", "rover-7", 1).start();
+    let (team, [lander]) = (world.ids(TEAM), world.ids(["lander-1"]));
+    world.connect_all(&everyone(&world), FAST);
+    world.run_for(30 * HOUR)?;
+    let map = world.scenario().submissions.iter().find(|it| it.plan.def().name == "map");
+    world.command(lander, Command::Submit(map.ok_or("no plan")?.plan.def().clone()))?;
+    world.run_until(39 * HOUR)?;
+    keep_only(&mut world, &team);
+    assert!(accepts(&mut world, team[1], "own/1", 3 * HOUR));
+    Ok(())
+}
+
+#[test]
+fn a_rovers_urgent_plan_is_given_the_line_that_keeps_its_votes_near() -> Outcome {
+    for near in ["", "near = 'rover-9'"] {
+        let start = || {
+            let mut world = urgent(near).start();
+            world.connect_all(&world.ids(TEAM), FAST);
+            world.run_for(HOUR).map(|()| world)
+        };
+        let (mut warned, mut cured) = (start()?, start()?);
+        let [rover] = warned.ids(["rover-9"]);
+        let (_, warnings) = super::submit(&mut warned, rover, &[])?;
+        assert!(!warned.wait_for(HOUR, super::is_accepted)?);
+        let named = super::witnesses_in(&warned, &warnings.concat());
+        assert_eq!(super::submit(&mut cured, rover, &named)?.1, [""; 0]);
+        assert!(cured.wait_for(10 * MINUTE, super::is_accepted)?);
+    }
     Ok(())
 }
 
