@@ -42,9 +42,12 @@ impl Node {
         if sure != self.cx.sure_time() {
             self.plans_mut().review_beginnings();
         }
-        if mission.abs_diff(self.cx.mission_time()) > MINUTE
-            || undoubted != self.cx.undoubted_minutes()
-        {
+        let has_stepped = mission.abs_diff(self.cx.mission_time()) > MINUTE;
+        if has_stepped {
+            self.plans_mut().redate_loans();
+            self.work_mut().redate_duties();
+        }
+        if has_stepped || undoubted != self.cx.undoubted_minutes() {
             self.names_mut().redate_fetches();
             self.transport_mut().publish_profile(true);
         }

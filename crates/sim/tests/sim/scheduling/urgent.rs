@@ -4,6 +4,7 @@ use std::error::Error;
 
 use corvid_core::io::{Command, Order};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use super::everyone;
@@ -125,5 +126,90 @@ fn one_that_is_hours_late_waits_for_the_bulk() -> Outcome {
     let mut world = beside_bulk(team(1.0, 1.0), &chain(0, 2 * HOUR), 20 * HOUR)?;
     world.run_until(4 * HOUR)?;
     assert!(!has_map(&mut world, 0, HOUR)?);
+    Ok(())
+}
+
+/// The scout starts alone with a clock that is weeks ahead, takes these frames, and is then outvoted.
+fn start_ahead(world: &mut Simulation, frames: &[&str]) -> Outcome {
+    let nodes = everyone(world);
+    world.run_until(30 * MINUTE)?;
+    world.cut_all(&nodes);
+    world.inject(nodes[0], FaultKind::ClockJump { by_ms: 1_000 * HOUR as i64 });
+    world.inject(nodes[0], FaultKind::Crash { lasting: SECOND });
+    world.run_for(MINUTE)?;
+    for frame in frames {
+        world.put_now(nodes[0], frame, MB)?;
+    }
+    world.run_for(MINUTE)?;
+    world.connect_all(&nodes, FAST);
+    Ok(())
+}
+
+#[test]
+fn deadlines_hold_again_once_a_clock_that_was_ahead_is_put_right() -> Outcome {
+    let map =
+        |k: u64| task(&format!("map/{k}"), "frame", 300, MINUTE + (2 * HOUR + k) * k.min(1), 8);
+    let mut world = beside_bulk(team(1.0, 1.0), &String::from_iter((0..20).map(map)), 20 * HOUR)?;
+    start_ahead(&mut world, &["frame"])?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!((1..20).filter(|k| world.audit().is_final(&format!("map/{k}"))).count(), 19);
+    Ok(())
+}
+
+#[test]
+fn so_do_those_that_are_lent() -> Outcome {
+    let drive = task("mesh/0", "frame/0", 300, 900 * HOUR, 4)
+        + &task("map/0", "mesh/0", 300, 2 * HOUR + 40 * MINUTE, 4);
+    let mut world = beside_bulk(team(1.0, 1.0), &drive, 20 * HOUR)?;
+    start_ahead(&mut world, &[])?;
+    every_map_comes(world, 1, 40 * MINUTE)
+}
+
+#[test]
+fn a_map_comes_though_the_fast_neighbour_has_no_room_or_dies_with_it() -> Outcome {
+    // Its tokens can be claimed only when their lease has ended.
+    for (storage, dies, within) in [("100 kB", false, 10 * MINUTE), ("64 GB", true, 20 * MINUTE)] {
+        let keys = |storage, speed| format!("storage = '{storage}'\nslots = 1\nspeed = {speed:?}");
+        let script = Script::new().nodes("rover", 3, &keys("64 GB", 1.0));
+        let script = script.nodes("lander", 1, &keys(storage, 5.0));
+        let mut world = script.submit("rover-1", &drive(1, 10 * MINUTE)).start();
+        let [scout, fast] = world.ids(["rover-1", "lander-1"]);
+        world.connect_all(&everyone(&world), FAST);
+        world.run_until(stop_at(0))?;
+        world.put_now(scout, "frame/0", MB)?;
+        world.run_for(4 * SECOND)?;
+        if dies {
+            world.inject(fast, FaultKind::Destroy);
+        }
+        assert!(world.wait_for(within, |world| world.audit().is_final("map/0"))?, "{storage}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn maps_come_at_once_for_a_driver_that_is_back_from_a_long_cut() -> Outcome {
+    let stops = 8..12;
+    for priority in ["priority = 8", "priority = 9"] {
+        let drive = stops.clone().map(|stop| chain(stop, stop_at(stop) + 10 * MINUTE));
+        let drive = String::from_iter(drive).replace("priority = 9", priority);
+        let bulk = task("rocks/{1..1500}", "image", 300, 20 * HOUR, 3);
+        let script = team(1.0, 1.0).submit("lander-3", &drive).submit("lander-1", &bulk);
+        let mut world = script.start();
+        let (nodes, [driver]) = (everyone(&world), world.ids(["lander-3"]));
+        world.connect_all(&nodes, FAST);
+        world.put_now(nodes[0], "image", MB)?;
+        world.run_until(30 * MINUTE)?;
+        world.cut_all(&nodes);
+        world.connect_all(&Vec::from_iter(nodes.iter().copied().filter(|&it| it != driver)), FAST);
+        world.run_until(stop_at(stops.start) - 20 * MINUTE)?;
+        world.cut_all(&nodes);
+        world.connect_all(&nodes, FAST);
+        for stop in stops.clone() {
+            world.run_until(stop_at(stop))?;
+            assert!(has_map(&mut world, stop, 10 * MINUTE)?, "{priority}, stop {stop}");
+        }
+        audited(world);
+    }
     Ok(())
 }

@@ -341,6 +341,11 @@ impl PlansMut<'_> {
         lending.stale |= std::mem::replace(&mut lending.forecast, edition) != edition;
     }
 
+    /// Call when mission time has stepped, since a task that seemed late has lent no deadline.
+    pub fn redate_loans(&mut self) {
+        self.plans.directory.lending.stale = true;
+    }
+
     /// Brings the loans, and the agenda, in line with the plans and orders that have come.
     pub fn lend_urgency(&mut self) {
         if !self.plans.directory.lending.stale && self.plans.directory.lending.new_plans.is_empty()

@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 
 use crate::ids::TaskId;
 use crate::node::access::WorkMut;
+use crate::node::signals::Signal;
 use crate::time::Millis;
 
 /// By mission time.
@@ -20,6 +21,15 @@ impl Reviews {
 }
 
 impl WorkMut<'_> {
+    /// Call when mission time has stepped, since every duty's urgency may rest on the old one.
+    pub fn redate_duties(&mut self) {
+        self.work.agenda.reviews.0.clear();
+        for plan in Vec::from_iter(self.work.agenda.plans()) {
+            let tasks = self.plans.get(&plan).map_or(0, |known| known.header.tasks);
+            self.cx.signal(Signal::DutiesStale(plan, 0..tasks));
+        }
+    }
+
     pub(super) fn review_in_time(&mut self) {
         let now = self.cx.mission_time();
         while let Some(first) = self.work.agenda.reviews.0.first_entry() {
