@@ -29,6 +29,7 @@ REGIMES = {
     "earth": "The plan comes from Earth, by two orbiters that carry 3 GB a sol",
     "storm": "No link works for three sols of six, unforeseen",
     "nights-off": "Rovers are off for 40% of each sol",
+    "drives": "Maps are due in ten minutes beside the bulk, on unequal rovers that reset",
 }
 # These regimes take several sols to show, so their fleets are smaller and their tasks longer.
 SIZES = {
@@ -36,8 +37,8 @@ SIZES = {
     "nights-off": "--sols 4 --rovers 20 --groups 20 --grain 10",
 }
 TINY = "--rovers 10 --groups 20 --grain 1 --sols 1"
-# Its linear program is too large to solve in minutes.
-WITHOUT_ROOFLINE = "dense"
+# The first's linear program is too large to solve in minutes. The second's is untried.
+WITHOUT_ROOFLINE = ("dense", "drives")
 # The previous release refuses these keys of a fleet file.
 NEW_KEYS = re.compile(r"^(basin|team|awake) = .*\n", re.MULTILINE)
 POLICIES = ["ladder", "central", "local", "flood"]
@@ -148,7 +149,7 @@ class Bench:
     def bounded(self, regime: str, seed: int, work: Path) -> Json:
         scenario = self.survey(regime, seed, work)
         report = self.simulate(self.corvid, scenario)
-        if regime == WITHOUT_ROOFLINE:
+        if regime in WITHOUT_ROOFLINE:
             return report | {"bound": report["ceiling"]["on_time"]}
         if regime == "earth":
             report["bound_on_earth"] = self.roofline(

@@ -156,7 +156,7 @@ class Figures:
                 "with about 200,000 tasks and cuts of 2 to 30 hours, in which no operator acts. "
                 "The tasks on time are given as a share of [the roofline](rehearsing.md#the-report), "
                 "which a scheduler with perfect foresight could not pass. For "
-                f"`{WITHOUT_ROOFLINE}` the bound is the ceiling, and for `home-lost` it is that of "
+                f"`{'` and `'.join(WITHOUT_ROOFLINE)}` the bound is the ceiling, and for `home-lost` it is that of "
                 "a plan submitted at the node that took over. The seeds are "
                 f"{', '.join(map(str, seeds))}. This repeats one run:"
             )
@@ -168,6 +168,7 @@ class Figures:
                 lines,
             )
             + self.on_earth()
+            + self.urgent()
             + self.outlook()
         )
 
@@ -207,6 +208,18 @@ class Figures:
             "[the outlook](planning.md#will-it-come-in) halfway to the last deadline. Its median "
             f"error was {median(errors):.1%} of the tasks, and its worst {max(errors):.1%}. Its "
             f"range held the truth for {held}, and had a median width of {median(widths):.1%}."
+        )
+
+    def urgent(self) -> str:
+        rows = self.simulated("sim/drives/*")
+        if not rows:
+            return ""
+        on_time, tasks = (
+            total(rows, "by_priority", "9", key) for key in ("on_time", "tasks")
+        )
+        return text(
+            f"In `drives`, {percent(on_time, tasks)} of the urgent tasks are on time. That is a share "
+            "of them all, also those that have no path to their driver."
         )
 
     def costs(self) -> str:
