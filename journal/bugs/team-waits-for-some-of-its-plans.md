@@ -10,6 +10,6 @@ So for each file, one side must wait, and a rule can only choose which.
 **Why the choice stays.** Giving one rover's plans to its team [was built](../decisions/escrow-of-acceptance.one-rover.patch), and left none of a dead rover's 5,000 tasks on time.
 Keeping the seats in the team would make every plan that a lander takes for it wait. Nothing new was tried.
 
-Only an [urgent plan](../decisions/urgent-plans-of-one-rover.md) goes to the team.
+Giving only [urgent plans](../decisions/urgent-plans-of-one-rover.md) to the team was built later, and lost too.
 
 **Test.** `a_cut_off_team_accepts_a_plan_that_is_near_one_rover`, in crates/core/tests/nodes/absences.rs, is expected to fail.

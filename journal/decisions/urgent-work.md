@@ -87,7 +87,7 @@ Another 183 are late for votes. Of their 24 maps, 15 were made by a rover that m
 [K8](../bugs/k8-acceptance-waits-for-witnesses.md). On seed 2, two of a team's first three rovers were cut off from the start, so its first term could not open.
 
 At full size, most of what the bulk cost came in two teams after their driver was back from a cut of hours. Tasks were ready beside a linked team mate, and waited behind the bulk.
-The likely cause is that the chance of getting home goes by a link's mean wait, even while the link is up. The last price covers that for priority 9. I did not trace it, or run the full size again.
+[A second reader](#a-second-reading) followed that up. The table's plans named no witnesses, under [a rule that is gone](urgent-plans-of-one-rover.md).
 
 ## Other regimes
 
@@ -99,3 +99,23 @@ Only `--team-plans` has priority 9, and so was run again with the last price. It
 
 Four processes with speeds of 0.04 to 4 ran for 29 minutes in real time, with stand-in programs and full slots. A map was due three minutes after each of 24 bursts.
 Before, 20 were on time, and with these changes 24. That was before the last price. The simulator gave the same two numbers, and both audits were clean. So short a plan has a quick pace and little rounding, so this shows only the third cause.
+
+## A second reading
+
+A tester that is a model, and wrote none of the above, found two faults besides [the witnesses](urgent-plans-of-one-rover.md).
+
+**A driver that is back from a cut.** The chance of getting home went by a link's mean wait, even while the link was up. A cut of four hours in ten makes that 48 minutes, so work that is due in ten had no chance, and was priced as late.
+On four linked nodes with no forecast, maps took about four minutes. After such a cut, none of eight came within 20 minutes at priority 8, and three did at priority 9. So the price for a near miss had not covered it.
+Now a result that is made while the links to its home, and to a third node, are likely to last counts as sure to get there. The test's maps are all on time.
+With 20 rovers and their forecast, `drives`, `cut-off-teams` and `tactical --team-plans --mixed-deadlines` have exactly as many tasks on time as without that rule.
+
+**A clock that was ahead.** A node that started weeks ahead rounded its deadlines as long past, and was to look again weeks later. Once its neighbours had outvoted the clock, those tasks stayed late: 1 of 19 was on time.
+Every duty is now dated again when mission time steps, and all 19 are. Loans are too, though no test showed harm without that.
+
+| Also tried, in simulation | What happened |
+| --- | --- |
+| The fast neighbour has no room for the input | The map is on time |
+| It is destroyed a few seconds after the frame | The map takes 14 minutes, and so misses its ten |
+| All work at priority 9, seed 42 | `thin` has 97.97% of the ceiling and `tactical` 84.50%, against 98.23% and 84.29% in 0.6.0 |
+| Whether that starves the saving of raw data, in `thin` | 3,765 items are saved, against 3,763 at the usual priorities. The median takes 4.8 hours, against 4.2 |
+| 4,000 tasks, each amended to its own deadline | All are accepted. The run took two to seven times as long as with one, on a loaded machine |
