@@ -107,7 +107,6 @@ A tester that is a model, and wrote none of the above, found two faults besides 
 **A driver that is back from a cut.** The chance of getting home went by a link's mean wait, even while the link was up. A cut of four hours in ten makes that 48 minutes, so work that is due in ten had no chance, and was priced as late.
 On four linked nodes with no forecast, maps took about four minutes. After such a cut, none of eight came within 20 minutes at priority 8, and three did at priority 9. So the price for a near miss had not covered it.
 Now a result that is made while the links to its home, and to a third node, are likely to last counts as sure to get there. The test's maps are all on time.
-With 20 rovers and their forecast, `drives`, `cut-off-teams` and `tactical --team-plans --mixed-deadlines` have exactly as many tasks on time as without that rule.
 
 **A clock that was ahead.** A node that started weeks ahead rounded its deadlines as long past, and was to look again weeks later. Once its neighbours had outvoted the clock, those tasks stayed late: 1 of 19 was on time.
 Every duty is now dated again when mission time steps, and all 19 are. Loans are too, though no test showed harm without that.
