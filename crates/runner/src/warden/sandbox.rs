@@ -85,6 +85,8 @@ pub struct Granted {
     lookups: RefCell<Option<Lookups>>,
     /// The paths whose replacement must be noticed, and the file to which each led.
     watched: Vec<(PathBuf, Option<(u64, u64)>)>,
+    /// The files of its device, and when each had last changed as the run began.
+    device: Vec<(PathBuf, Option<(i64, i64)>)>,
     /// These three have no links in them.
     readable: Vec<PathBuf>,
     listable: Vec<PathBuf>,
@@ -115,12 +117,21 @@ impl Granted {
         path.metadata().ok().map(|it| (it.dev(), it.ino()))
     }
 
+    fn changed_at(path: &Path) -> Option<(i64, i64)> {
+        path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()))
+    }
+
     fn note(&mut self, path: &Path) {
         self.watched.push((path.to_owned(), Self::file_at(path)));
     }
 
     /// Fails if one leads to another file now. That is closed to the task, which may take it for missing.
+    /// The same goes for a device whose rights may have been taken away for a while.
     pub fn check(&self) -> io::Result<()> {
+        if let Some((path, _)) = self.device.iter().find(|it| Self::changed_at(&it.0) != it.1) {
+            let cause = format!("{path:?} changed during the run, and may have been closed to it");
+            return Err(io::Error::other(cause));
+        }
         if self.is_current() {
             return Ok(());
         }
@@ -185,7 +196,8 @@ impl Sandbox {
                 Granted { sockets: self.sockets, ruleset, lookups: lookups.into(), ..granted }
             }
         };
-        self.kept.insert(0, (grants, granted));
+        let device = access.device.iter().map(|it| (it.clone(), Granted::changed_at(it))).collect();
+        self.kept.insert(0, (grants, Granted { device, ..granted }));
         self.kept.truncate(MOST_KEPT);
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use corvid_protocol::fleet::{Device, Kind};
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
@@ -93,4 +94,19 @@ pub async fn a_program_that_joins_is_refused_the_name_proc_unseen() {
 pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
     let real_path = async || text(Rig::new().sh("pwd -P > $0").await);
     assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");
+}
+
+pub async fn without_namespaces_a_task_with_a_device_writes_to_another_process_in_proc() {
+    play("device-and-proc", NO_NAMESPACES);
+}
+
+/// The other process is the test's own.
+pub async fn device_and_proc() {
+    let device = Device { name: "gpu".into(), paths: vec!["/dev/zero".into()], tasks: 1 };
+    let rig = Rig::with(|_, settings| settings.devices = vec![device]);
+    let script = format!("true >> /proc/{}/oom_score_adj; echo $?", std::process::id());
+    let plain = kind(&["sh", "-c", &script]);
+    let on_device = Kind { device: Some("gpu".into()), ..plain.clone() };
+    assert_ne!(text(rig.run(&plain, &[]).await), "0\n");
+    assert_eq!(text(rig.run(&on_device, &[]).await), "0\n", "this is no longer a known issue");
 }

@@ -76,6 +76,7 @@ fn intercept() -> Option<ExitCode> {
             "closed-subfolder" => refusals::closed_subfolder(&rig).await,
             "semaphores" => refusals::semaphores(&rig).await,
             "unserved" => refusals::unserved(&rig).await,
+            "device-and-proc" => known_issues::device_and_proc().await,
             "left-in-tmp" => known_issues::left_in_tmp(&rig).await,
             "own-stop" => watching::own_stop(&rig, &folder).await,
             "paused-unseen" => known_issues::paused_unseen().await,
@@ -196,6 +197,7 @@ fn main() -> ExitCode {
             a_run_that_its_node_suspends_gives_its_result,
         ],
         known_issues: [
+            without_namespaces_a_task_with_a_device_writes_to_another_process_in_proc,
             without_namespaces_or_a_listener_a_program_finds_a_file_in_tmp_that_it_cannot_read,
             a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen,
             a_program_that_joins_and_lists_gets_a_path_with_dots,
@@ -283,6 +285,7 @@ fn main() -> ExitCode {
         sandbox: [
             only_inputs_and_programs_are_readable,
             only_the_work_folder_is_writable,
+            a_run_whose_device_is_closed_for_a_moment_gives_no_result,
             a_task_gets_the_device_of_its_kind_and_no_other,
             an_output_cannot_link_to_a_secret,
             a_task_reaches_its_own_sockets_and_no_others,
