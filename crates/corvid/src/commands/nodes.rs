@@ -66,6 +66,14 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             &node.runway_s.map_or("-".to_owned(), words::span),
         ]);
     }
+    let mut owners = BTreeMap::<_, Vec<_>>::new();
+    for NodeStatus { node, devices, .. } in nodes.iter().filter(|it| !it.retired) {
+        devices.iter().for_each(|device| owners.entry(device).or_default().push(node));
+    }
+    for ((device, &tasks), nodes) in owners {
+        let (tasks, nodes) = (words::count(tasks, "task"), words::some_of(nodes.iter(), 10));
+        text.line(format!("device {device}, for {tasks} at a time: {nodes}"));
+    }
     let mut unreached = BTreeMap::<_, Vec<_>>::new();
     for NodeStatus { node, failed_call, .. } in nodes.iter().filter(|it| !it.retired) {
         if let Some(cause) = failed_call {

@@ -44,6 +44,7 @@ fn tasks_take_turns_on_the_only_node_whose_device_is_there() {
     basin.submit("r2", "w", &[("w", "infer", "nodes = ['r2']")]).exits(0);
     basin.until("r2", "why w", |ran| ran.mentions("/dev/no-such-gpu cannot be opened"));
     basin.until("r1", "nodes", |ran| ran.mentions("r2 lacks the program"));
+    basin.run("r1", "nodes").says("device gpu, for 1 task at a time: r2 and r3");
 
     basin.submit("r1", "q", &[("u", "infer", "nodes = ['r1']")]).exits(2).says("the device");
     basin.submit("r3", "r", &[("v/{1..2}", "hold", "nodes = ['r3']")]).exits(0);

@@ -79,6 +79,7 @@ fn a_trial_first_makes_the_inputs_that_the_plan_makes() {
     let ran = basin.run("r1", "try p.toml all --inputs samples -o out").exits(0);
     ran.says("without c/4, c/5, c/6, c/7, c/8 and 1 more")
         .says("no gain")
+        .says("c/3 is at hand and is not made again")
         .says("run of s/2 gave other");
     assert_eq!(basin.read("out"), "eno\nowt\ngiven\n");
     basin.run("r1", "try p.toml c/4 --timeout 0s").exits(3).says("raw/4");

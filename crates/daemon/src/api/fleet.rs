@@ -94,6 +94,7 @@ pub async fn nodes(
                 lost_packs: lost.get(&id).copied().unwrap_or(0),
                 heard_s: node.heard(id).map(view::seconds),
                 slots: report.slots,
+                devices: spec.devices.iter().map(|it| (it.name.clone(), it.tasks)).collect(),
                 wakes_in_s: wakes_in(node, id),
                 budget_s: node.fleet().power.of(id).budget.map(view::seconds),
                 budget_left_s: node.budget_left().filter(|_| id == handle.me()).map(view::seconds),

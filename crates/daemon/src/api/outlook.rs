@@ -381,7 +381,7 @@ fn loss(
             let kinds = BTreeSet::from_iter(blocks.map(|(&task, _)| &plan.block(task).kind));
             let kinds = words::list(kinds);
             let why = format!("the nodes that may run them lack the program of kind {kinds}");
-            (model::Limit::NoProgram, why + "; see `corvid nodes`")
+            (model::Limit::NoProgram, why + ", or have yet to unpack it; see `corvid nodes`")
         }
         Limit::Restarts => (
             model::Limit::Restarts,

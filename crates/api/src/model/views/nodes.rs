@@ -1,5 +1,7 @@
 //! How each node stands, and what only it keeps.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +26,9 @@ pub struct NodeStatus {
     pub heard_s: Option<f64>,
     /// Fewer than it has, while it is throttled.
     pub slots: u32,
+    /// Its devices by name, each with how many tasks may have it at once.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub devices: BTreeMap<String, u32>,
     /// Only while it is out of contact and asleep by its `awake` hours.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wakes_in_s: Option<f64>,

@@ -1,6 +1,6 @@
 //! Finds a task's inputs: in a folder, on the node, or by running the tasks that make them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
@@ -48,6 +48,7 @@ pub async fn run_up_to(
     // By name, what has been looked for or made, and what cannot be had.
     let mut known = BTreeMap::<String, Option<Stored>>::new();
     let (mut runs, mut stack) = (Vec::new(), vec![Pending::new(plan, task, false)]);
+    let mut blocks_not_run = BTreeSet::new();
     while let Some(mut top) = stack.pop() {
         let block = plan.block(top.task);
         if top.position == block.shown_inputs() {
@@ -73,6 +74,11 @@ pub async fn run_up_to(
             if let Some(maker) = maker.filter(|_| found.is_none()) {
                 stack.extend([top, Pending::new(plan, maker, is_spare)]);
                 continue;
+            }
+            if maker.is_some_and(|it| blocks_not_run.insert(plan.block(it).tasks.start)) {
+                bench.output.note(format!(
+                    "{name} is at hand and is not made again, so a change to its task is not tried."
+                ));
             }
             known.insert(name.clone(), found);
         }
