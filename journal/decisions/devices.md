@@ -50,6 +50,7 @@ Without namespaces those mounts are missing, and only file modes guard the rest 
 but would hold up every opening for writing, which a signal can then fail.
 
 A node checks that its user can open each file, before and after a run. Many libraries would otherwise use the processor without a word, and give other bytes.
+A run also gives no result if a file's change time has moved, since [its rights may have been gone in between](../runs/a-newcomers-pipeline.md#trying-to-break-them).
 
 ## Not tried
 
