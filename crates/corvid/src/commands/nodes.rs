@@ -68,7 +68,9 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
     }
     let mut owners = BTreeMap::<_, Vec<_>>::new();
     for NodeStatus { node, devices, .. } in nodes.iter().filter(|it| !it.retired) {
-        devices.iter().for_each(|device| owners.entry(device).or_default().push(node));
+        for device in devices {
+            owners.entry(device).or_default().push(node);
+        }
     }
     for ((device, &tasks), nodes) in owners {
         let (tasks, nodes) = (words::count(tasks, "task"), words::some_of(nodes.iter(), 10));
