@@ -163,6 +163,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 
 These are measurements and checks, with their methods.
 
+- [A newcomer's pipeline, and a second look at devices](runs/a-newcomers-pipeline.md)
 - [A thousand nodes on fifty machines](runs/fifty-machines.md)
 - [A thousand processes on one machine](runs/thousand-processes.md)
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
