@@ -40,7 +40,17 @@ My wrong guess was that wardens lost their time by moving between idle cores. Ke
 | Entering a Landlock domain of 250 rules | 4.1 |
 
 The first row is a listener and a teller for every run. The busy machine on which I traced, with Linux 7.3, makes neither, so I found it last. The likely cause is that
-before Landlock ABI 9 the warden holds up each `connect`. The next step is one listener for each warden, or none until a kind has made a Unix socket.
+before Landlock ABI 9 the warden holds up each `connect`.
+
+**Third step.** The teller was a fork of the warden, and now shares its memory. This is another measure: `bench/run results` on eight slots, with Linux 6.18, five runs each in turn, built without link-time optimisation.
+
+| | Tasks a second | Processor time a run of 50,000, s |
+| --- | --- | --- |
+| A fork | 3,788; 3,657; 3,871; 3,890; 3,846 | 168 to 182 |
+| Shared memory | 4,443; 4,843; 4,891; 4,976; 4,611 | 140 to 164 |
+
+The medians differ by 26%. That suggests about twice 0.6.0, which was not timed again. Each run still installs a filter and starts a teller.
+One listener for each warden would end that. But a process can have only one, so it would have to be closed at the first run that holds more. And a lasting teller would have to be left out of every wait for the task's end.
 
 ## A plan of one task
 
