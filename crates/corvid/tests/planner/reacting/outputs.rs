@@ -30,6 +30,8 @@ fn previews_are_final_before_any_cloud_is_home_and_the_requested_cloud_is_next()
 #[test]
 fn an_output_on_request_stays_away_until_it_is_asked_for() {
     let basin = Basin::with(&fleet(2, 2));
+    // Any neighbour may get the cloud as its second copy, so the home must not be one.
+    basin.fleet.cut("r1", "r2");
     let script = "mkdir $1; echo cloud > $1/large; echo preview > $1/small";
     let keys = format!("nodes = ['r1']{OUTPUTS}");
     basin.hand_out("p", &format!("home = 'r2'\n{}", block("mesh", script, &keys)));
