@@ -143,7 +143,11 @@ export function browserTest(title, body) {
   test(title, async (t) => {
     const rig = new Rig();
     t.after(() => rig.close());
-    await body(rig);
+    await body(rig).catch(async (error) => {
+      for (const page of rig.browser?.contexts().flatMap((it) => it.pages()) ?? [])
+        t.diagnostic(`${page.url()} shows: ${await page.locator("body").innerText()}`);
+      throw error;
+    });
     assert.deepEqual(rig.mishaps, []);
   });
 }
