@@ -56,7 +56,8 @@ Drafts of the widened model caught 3 and 5, so their stories are drawn, but too 
   or [with an input from a third plan](../bugs/follower-waits-for-released-result.md). Both were known.
 - No wrong answer that was not known.
 - One piece of advice that leads nowhere. If one side of a cut drops a task that the other revises, `--latest` says to revise the plan with its file.
-  The file without the task is then refused, since it only leaves tasks out. The planner must change another task too, and the model does.
+  The file without the task is then refused, since it only leaves tasks out. The planner must change another task too. The model at first always did, and now does only after that refusal.
+  It is a known issue. A revision is a plan, and no stored plan may be empty, so nothing can carry a drop alone.
 
 **A wrong guess.** Each new kind of act was expected only to add to the catch. But it thinned the old ones out, and two fixes that the first model had caught were missed in 100 seeds.
 So redos are drawn more often, and three seeds in ten run no task until their rounds are over. Fix 13 still needs more seeds than it did.

@@ -62,8 +62,12 @@ impl Site {
     }
 
     pub fn revise(&mut self, node: NodeId, plan: &str, text: &str) -> Revised {
+        granted(self.try_revise(node, plan, text))
+    }
+
+    pub fn try_revise(&mut self, node: NodeId, plan: &str, text: &str) -> Told<Revised> {
         let file = format!("name = '{plan}'\n{text}");
-        granted(self.post(node, "revisions", &[("plan", plan), ("file", "plan.toml")], file.into()))
+        self.post(node, "revisions", &[("plan", plan), ("file", "plan.toml")], file.into())
     }
 
     pub fn latest(&mut self, node: NodeId, name: &str) -> String {

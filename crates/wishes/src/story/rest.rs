@@ -29,12 +29,19 @@ impl Story {
             assert!(!is_silent, "the fork of {plan} was settled in silence");
             if refusal.is_some() || conflicts.undecided.contains(&plan) {
                 self.site.tell(format!("{plan} is settled, after {refusal:?}"));
-                // A file that only drops a task is refused.
-                let file = match conflicts.undecided.contains(&plan) {
-                    true => self.changed(node, &plan, &format!("{plan}/3")),
-                    false => file,
-                };
-                self.revise(node, &plan, file);
+                let text = self.text(&file);
+                match self.site.try_revise(node, &plan, &text) {
+                    Ok(_) => self.wishes.revise(&plan, file),
+                    // A known issue.
+                    Err(no)
+                        if conflicts.undecided.contains(&plan)
+                            && no.message.contains("only leaves tasks out") =>
+                    {
+                        let file = self.changed(node, &plan, &format!("{plan}/3"));
+                        self.revise(node, &plan, file);
+                    }
+                    Err(no) => panic!("refused: {no}"),
+                }
                 has_revised = true;
             }
         }
