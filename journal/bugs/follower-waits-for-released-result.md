@@ -18,5 +18,10 @@
 [The model planners](../decisions/the-api-in-the-simulator.md) met that in their first release. The search now also takes a plan that makes a deleted input, with its readers.
 It does so only if that input can be made again, which it finds out task by task. Taking every maker would read a whole mission's plans on the node's thread, if each sol's map is built on the last.
 
+**A maker that was kin already.** A second reader that is a model found that the search took the old readers only of a maker that was new to it. A maker that had been revised was kin already.
+Its deleted result was then made again without a look at a reader that had finished weeks before, and could not be made again. That accepted result became outdated for good.
+The search now finds the makers first, and then looks once for the readers of all that it has, back to the oldest maker.
+`a_revised_plans_result_is_not_made_again_at_the_cost_of_an_old_reader` failed before.
+
 **Cost.** The planner must revise a second time if the input was deleted before a task that still waits for it was submitted.
 `a_followers_deleted_input_from_a_third_plan_is_made_again` tests the third plan.

@@ -27,7 +27,7 @@ after its timeout, and a revision spares what might not be made again. It replac
 
 **Cause.** A release covers packs, and nothing in the ledger says which pack has a task's result.
 
-**Fix.** A release notes when the latest plan began of which it matches an accepted result. A node that never had a result takes it for released if its plan began no later.
+**Fix.** A release notes when the latest plan began of which it matches a result. A node that never had a result takes it for released if its plan began no later.
 The note is one more entry of the horizon, so no stored type changes. A release of 0.6.0 has none, and goes by the name as it did then.
 
 | Option that lost | Why |
@@ -37,6 +37,11 @@ The note is one more entry of the horizon, so no stored type changes. A release 
 | Search for the data before drafting | A cut-off node could not revise, and a rover would fetch large results only to learn that they exist |
 | Revise again by itself, once the task is found stuck | The corrected file is not kept, and one absent node holds the search up |
 
-**What is left.** A plan that was under way at the release can have a later result made again needlessly, on a node that never had it. That costs a run, and gives no wrong answer.
+**What is left.** A plan that was under way at the release can have a later result made again needlessly, on a node that never had it. So can every later plan under a prefix that 0.6.0 released:
+on real nodes, the same three revisions ran the same tasks with and without the upgrade. The result's readers run again too, but nothing is deleted and no answer is wrong.
+A run's id does not tell its pack, so an exact rule needs one of the options above. `known_issue_so_does_a_node_that_never_had_it` is expected to fail.
+
+**A release before the verdict.** The note first counted only accepted results. But a release also covers a saved one, which goes once it is accepted, and its reader was then stuck.
+A second reader that is a model found that. `also_if_the_release_came_before_the_plans_first_verdict` failed before.
 
 **Tests.** `so_does_one_on_a_node_that_never_had_it` failed before. `and_one_under_a_prefix_whose_earlier_results_were_released` guards against the first option.

@@ -109,12 +109,22 @@ impl Inspector<'_> {
         let (mut found, mut can_be_had) = (BTreeSet::new(), FxHashMap::default());
         // Those whose inputs a revision may have to make again.
         let mut unsupplied = Vec::from_iter(file);
+        // Those that may have to make them, and the oldest plan whose readers have been among the `others`.
+        let (mut makers, mut oldest) = (BTreeSet::from([first]), first);
         loop {
             let Some(id) = open.pop() else {
-                let Some(reader) = unsupplied.pop() else { break };
-                open.extend(self.makers_of_deleted_inputs(reader, &found, &mut can_be_had));
-                if let Some(&oldest) = open.iter().min_by_key(|id| plans[id].header.submitted) {
-                    others.extend(self.possible_readers(oldest));
+                if let Some(reader) = unsupplied.pop() {
+                    open.extend(self.makers_of_deleted_inputs(reader, &makers, &mut can_be_had));
+                    makers.extend(&open);
+                    continue;
+                }
+                let begun = |id: &PlanId| plans[id].header.submitted;
+                let older = makers.iter().copied().filter(|it| begun(it) < begun(&oldest));
+                let Some(older) = older.min_by_key(begun) else { break };
+                (oldest, others) = (older, self.possible_readers(older));
+                others.retain(|(id, _)| !found.contains(id));
+                for plan in found.iter().filter_map(|&id| self.plan(id)) {
+                    open.extend(take_readers(&mut others, plan));
                 }
                 continue;
             };
@@ -127,8 +137,7 @@ impl Inspector<'_> {
             if with_inputs {
                 open.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
             }
-            let readers = others.extract_if(.., |(_, inputs)| inputs.meets(plan.outputs_outline()));
-            open.extend(readers.map(|(id, _)| id));
+            open.extend(take_readers(&mut others, plan));
         }
         let defined = |id| {
             let mut state = self.plan_state(id)?;
@@ -172,6 +181,11 @@ impl Inspector<'_> {
         let ids = BTreeSet::from_iter(plans.in_memory().map(|(&id, _)| id).chain(filed));
         ids.into_iter().filter_map(|id| Some((id, self.plan(id)?.inputs_outline()))).collect()
     }
+}
+
+fn take_readers(others: &mut Vec<(PlanId, &Outline)>, plan: &Plan) -> Vec<PlanId> {
+    let readers = others.extract_if(.., |(_, inputs)| inputs.meets(plan.outputs_outline()));
+    readers.map(|(id, _)| id).collect()
 }
 
 fn amendments(state: &PlanState) -> RangeMap<u32, (Option<u8>, Option<Millis>)> {

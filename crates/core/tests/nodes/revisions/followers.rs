@@ -314,3 +314,45 @@ fn an_added_output_takes_the_others_along_unless_that_strands_an_accepted_result
 fn an_added_output_is_checked_against_one_that_must_stay() {
     assert!(add_an_output(true)[1] > 1, "the new output runs alone");
 }
+
+#[test]
+fn a_revised_plans_result_is_not_made_again_at_the_cost_of_an_old_reader() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(0, "raw/frame", "frame");
+    let masks = |word| small("r", &[("mask", "", &[]), ("slope", word, &[])]);
+    let r = bench.submit(0, &masks("1"));
+    let s = bench.submit(0, &small("s", &[("rocks", "", &["raw/frame", "mask"])]));
+    revise(&mut bench, 0, r, masks("2")).unwrap();
+    finish(&mut bench, [r, s]);
+    release_and_delete(&mut bench, "raw/frame");
+    for _ in 0..40 {
+        bench.wait(SOL);
+        bench.drain();
+    }
+    let slope = stands_for(&bench, "slope").unwrap();
+    let maps = |word| small("p", &[("map", word, &["mask", &slope])]);
+    let p = bench.submit(0, &maps("1"));
+    finish(&mut bench, [p, r]);
+    release_and_delete(&mut bench, "mask");
+    revise(&mut bench, 0, p, maps("2")).unwrap();
+    let rocks = TaskId { plan: s, index: 0 };
+    assert_eq!(bench.hosts[0].node.inspect(0).taint().validity(rocks).outdated, None);
+    assert_eq!(stands_for(&bench, "rocks").unwrap(), "rocks");
+}
+
+#[test]
+#[should_panic(expected = "the file only leaves tasks out")]
+fn known_issue_a_drop_that_crossed_a_revision_is_settled_by_the_file_that_dropped_it() {
+    let mut bench = Bench::new();
+    let without = small("p", &[("mesh", "2", &[])]);
+    let with = |word| small("p", &[("mesh", "1", &[]), ("map", word, &["mesh"])]);
+    let p = bench.submit(0, &with("1"));
+    meet(&mut bench);
+    revise(&mut bench, 0, p, without.clone()).unwrap();
+    revise(&mut bench, 1, p, with("2")).unwrap();
+    meet(&mut bench);
+    let map = latest(&bench, p)[1].task;
+    assert!(bench.hosts[0].node.inspect(0).taint().validity(map).outdated.is_some());
+    assert_eq!(revise(&mut bench, 0, p, without), Ok([1, 0, 1]));
+}

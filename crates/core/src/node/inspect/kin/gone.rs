@@ -76,20 +76,20 @@ impl Inspector<'_> {
             || !self.node.lookup().names_nowhere().is_empty()
     }
 
-    /// The plans beyond those `found` that could make deleted inputs of the reader again.
+    /// The plans beyond those `known` that could make deleted inputs of the reader again.
     pub(super) fn makers_of_deleted_inputs(
         &self,
         reader: &Plan,
-        found: &BTreeSet<PlanId>,
+        known: &BTreeSet<PlanId>,
         can_be_had: &mut FxHashMap<String, bool>,
     ) -> BTreeSet<PlanId> {
         let (plans, mut makers) = (&self.node.plans, BTreeSet::new());
         let others = || plans.makers_under(reader.inputs_outline().prefixes());
-        if !self.may_any_be_gone() || others().iter().all(|id| found.contains(id)) {
+        if !self.may_any_be_gone() || others().iter().all(|id| known.contains(id)) {
             return makers;
         }
         for input in (0..reader.task_count()).flat_map(|task| reader.inputs(task)) {
-            let is_news = |id: &PlanId| !found.contains(id) && !makers.contains(id);
+            let is_news = |id: &PlanId| !known.contains(id) && !makers.contains(id);
             if let Some(maker) = plans.producer_of(&input).map(|it| it.plan).filter(is_news)
                 && self.is_deleted(&input, Self::is_taken_for_released)
                 && self.can_be_had(input, can_be_had)

@@ -8,7 +8,7 @@ use crate::ids::{NameKey, PlanId};
 use crate::io::{Order, Refusal};
 use crate::ledger::decrees::{ExactRelease, Release};
 use crate::ledger::runs::Shared;
-use crate::ledger::task::Marks;
+use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::names::MOST_READS;
@@ -45,14 +45,16 @@ impl StorageMut<'_> {
         Ok(named.chain(prefixed).collect())
     }
 
-    /// When the latest plan began that may make such names, and has an accepted result.
+    /// When the latest plan began that may make such names, and has a result. One that is not accepted
+    /// yet is deleted once it is.
     fn latest_maker_under(&self, prefixes: &[String]) -> Option<Millis> {
         let ledger = &self.cx.ledger;
         let makers = self.plans.makers_under(prefixes.iter().map(String::as_bytes)).into_iter();
         let dated = |id| ledger.header(id).map(|it| (it.submitted, it.tasks, id));
         let mut latest_first = BTreeSet::from_iter(makers.filter_map(dated)).into_iter().rev();
-        let found =
-            latest_first.find(|&(_, tasks, id)| ledger.tasks(id, 0..tasks).any(|it| it.1.closed));
+        let has_result = |cell: &TaskCell| cell.closed || cell.runs.iter().any(Run::stands);
+        let found = latest_first
+            .find(|&(_, tasks, id)| ledger.tasks(id, 0..tasks).any(|(_, cell)| has_result(cell)));
         found.map(|(begun, ..)| begun)
     }
 
