@@ -115,6 +115,11 @@ impl Page {
         self.facts_of(name)
             .find_map(|it| if let Fact::Born(pack) = *it { Some(pack) } else { None })
     }
+
+    /// Only the lines that [`Self::born`] needs. Few pages have any.
+    pub fn births(&self) -> Self {
+        Self(self.0.iter().filter(|line| matches!(line.fact, Fact::Born(_))).cloned().collect())
+    }
 }
 
 /// A driver's pages, and its index of them. The rules of a [`Vault`] hold for it.
@@ -270,10 +275,16 @@ impl Register {
 
     /// The pages that have a line of this name in that part, in the order of their packs.
     pub fn pages_with(&self, part: Part, name: &str) -> Vec<(PackId, SharedPage)> {
+        let packs = self.packs_with(part, name).into_iter();
+        packs.filter_map(|pack| Some((pack, self.page(pack)?))).collect()
+    }
+
+    /// The packs of those pages. It reads none of them.
+    pub fn packs_with(&self, part: Part, name: &str) -> Vec<PackId> {
         let mut packs = Vec::from_iter(self.books().flat_map(|book| book.find(&part.key(name))));
         packs.sort_unstable();
         packs.dedup();
-        packs.into_iter().filter_map(|pack| Some((pack, self.page(pack)?))).collect()
+        packs
     }
 
     fn facts<T>(

@@ -5,6 +5,7 @@ mod book;
 mod growth;
 mod later;
 mod lost;
+mod pages;
 mod released;
 mod sources;
 mod verdicts;

@@ -41,7 +41,7 @@ pub struct Release {
     pub horizon: Horizon,
 }
 
-/// No node has this start. Under it, a horizon has the second before which all plans began of whose accepted
+/// No node has this start. Under it, a horizon has the second before which all plans began of whose
 /// results the release matches any. That is all that a node which never had a result can go by.
 const PLANS: StartId = StartId { node: NodeId(u16::MAX), nonce: [0; 6] };
 

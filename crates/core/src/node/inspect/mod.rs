@@ -57,8 +57,10 @@ pub use self::unread::Folder;
 pub use self::why::{Hold, Wait};
 use super::Node;
 pub use super::names::Unreadable;
+use crate::book::Page;
 use crate::fleet::{Fleet, Forecast};
-use crate::ids::{NodeId, PlanId};
+use crate::ids::{NodeId, PackId, PlanId};
+use crate::lookups::Lookups;
 use crate::plan::Plan;
 use crate::time::{MINUTE, Millis};
 
@@ -71,6 +73,8 @@ pub struct Inspector<'a> {
     now: Millis,
     chances: Chances,
     taint: OnceCell<Arc<Taint>>,
+    /// Of the pages that it has read, since one question can be about all the names of a page.
+    births: Lookups<PackId, Page>,
 }
 
 impl Node {
@@ -81,6 +85,7 @@ impl Node {
             now: now.max(self.cx.now),
             chances: Chances::of(&self.cx, offered.copied().collect()),
             taint: OnceCell::new(),
+            births: Lookups::default(),
         }
     }
 }

@@ -47,8 +47,10 @@ impl Inspector<'_> {
 
     /// The packs of the name in the book, each with the birth of its item if that was in another.
     pub(in crate::node::inspect) fn packs_left(&self, name: &str) -> Vec<(PackId, Option<PackId>)> {
-        let pages = [Part::Raw, Part::Rest].map(|part| self.node.cx.book.pages_with(part, name));
-        pages.into_iter().flatten().map(|(pack, page)| (pack, page.born(name))).collect()
+        let book = &self.node.cx.book;
+        let packs = [Part::Raw, Part::Rest].into_iter().flat_map(|it| book.packs_with(it, name));
+        let births = |pack| self.births.get_or_read(pack, || Some(book.page(pack)?.births()));
+        packs.filter_map(|pack| Some((pack, births(pack)?.born(name)))).collect()
     }
 
     /// A task's result stays until its verdict, unless the task is cancelled.
