@@ -25,3 +25,19 @@ The search now finds the makers first, and then looks once for the readers of al
 
 **Cost.** The planner must revise a second time if the input was deleted before a task that still waits for it was submitted.
 `a_followers_deleted_input_from_a_third_plan_is_made_again` tests the third plan.
+
+## The search froze the node
+
+A second reader that is a model timed the dry run of a revision on two real nodes, in a test build on a loaded machine. Each of its 200,000 tasks read one result of another plan.
+
+| The inputs | CPU time of the node's thread |
+| --- | --: |
+| Not released | 0.13 and 0.19 s |
+| Released and deleted | Over 18 s. The command gave up after 60 s, twice |
+| The same, with the fix, once | 7.8 s |
+
+**Cause.** For each name, the book's whole page was read and decoded, to learn where the item was born. That was 77% of the time.
+
+**Fix.** A question keeps the births of each page that it has read. `a_revision_reads_each_page_of_its_deleted_inputs_once` counted 152 reads of 33 pages before.
+
+**What is left.** Three quarters of the rest is the book's index, which is asked four times for each name. One scan of it under the plan's prefixes would spare that. A release build was not timed.

@@ -9,6 +9,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 These are costs and gaps in the checks:
 
+- A revision with 200,000 deleted inputs holds the node's thread for [8 s](follower-waits-for-released-result.md#the-search-froze-the-node) in a test build.
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - Swarm seed 2301781005 was stopped after about ten CPU-minutes of a debug build, before its budget of events was spent. In its first four hours one lander takes 20,000 events and effects an hour. The rest was not traced.
 - Swarm seed 3000000905 is a test, and passes or stalls by small shifts of timing. In the stall, 56 proposals in a row fail.
