@@ -49,6 +49,22 @@ The first model was the one from real nodes, with faults added, on seeds 0 to 99
 The first caught **6**. The widened one catches **16** in seeds 0 to 103, and 17 in 0 to 199. The 24 seeds in CI catch 14. With every fix in, each of those seeds passes.
 Drafts of the widened model caught 3 and 5, so their stories are drawn, but too seldom. None caught 16, perhaps because the later fix 17 also marks an equal twin. That was not checked.
 
+### Six more, drawn blind
+
+A second reader that is a model sorted the other 134 pages on revisions, orders, rivals and names by the SHA-256 of their names, and took the first six.
+Each fix, or the part that is named, was taken out by [a switch](the-api-in-the-simulator-six-more.patch). The widened model played seeds 0 to 79 unchanged, and caught **1**.
+
+| Switch | Fix | First seed that fails |
+| --: | --- | --: |
+| 21 | [cancel-hits-replaced-standing-plan](../bugs/cancel-hits-replaced-standing-plan.md) | missed |
+| 22 | [pinned-result-hidden-by-twin](../bugs/pinned-result-hidden-by-twin.md): any copy meets a pin | missed |
+| 23 | [standing-file-stays-two-plans](../bugs/standing-file-stays-two-plans.md) | missed |
+| 24 | [follower-misses-its-plans-home](../bugs/follower-misses-its-plans-home.md) | missed |
+| 25 | [added-output-mixes-runs](../bugs/added-output-mixes-runs.md) | 2 |
+| 26 | [both-rivals-accepted](../bugs/both-rivals-accepted.md): the wait of a new term | missed |
+
+So the first model's 6 of 20 is the better guide to unknown bugs. The fixes' own tests were not run against these switches.
+
 ## What it found
 
 - [A losing rival's task stayed saved](../bugs/outvoted-task-stays-saved.md), whose cause was not known.
