@@ -23,6 +23,7 @@ impl Node {
         self.storage_mut().stow_in_time();
         self.settle();
         self.storage_mut().let_go_in_time();
+        self.storage_mut().drop_passed_packs();
         self.settle();
         // Before jobs, lest one gather without an input that is here, and again for new packs.
         self.review_names();

@@ -365,3 +365,61 @@ fn a_rover_whose_way_onward_ends_has_lent_its_reserve_to_one_pack_however_often_
     assert!(!names.iter().any(|it| world.audit().was_saved(it)), "it took a token");
     audited(world);
 }
+
+/// Two rovers send through a third, which has room for ten frames, all of it its reserve.
+/// Gives the nodes with the full one third, and the senders' frames.
+fn passages() -> (Simulation, [NodeId; 4], Vec<String>) {
+    let last = "[[node]]\nname = 'hauler'\nrole = 'rover'\nstorage = '64 GB'\nslots = 1";
+    let keys = format!("storage = '1 GB'\nslots = 1\nproduces = '200 MB'\n{last}");
+    let mut world = Script::new().silence("4h").nodes("rover", 3, &keys).start();
+    let nodes @ [one, other, middle, roomy] =
+        world.ids(["rover-1", "rover-2", "rover-3", "hauler"]);
+    put_many(&mut world, middle, "own", 14);
+    world.connect(middle, roomy, 4_000_000);
+    world.run_for(HOUR).unwrap();
+    let names = [(one, "one"), (other, "other")].map(|(far, name)| {
+        world.connect(far, middle, 4_000_000);
+        put_many(&mut world, far, name, 14)
+    });
+    (world, nodes, names.concat())
+}
+
+#[test]
+fn what_has_crossed_a_full_rover_costs_it_no_frame_in_the_next_cut() -> Outcome {
+    let (mut world, [.., middle, roomy], names) = passages();
+    assert!(world.wait_for(48 * HOUR, |it| names.iter().all(|name| it.audit().was_saved(name)))?);
+    world.run_for(MINUTE)?;
+    world.cut(middle, roomy);
+    world.run_for(2 * HOUR)?;
+    assert_eq!(put_many(&mut world, middle, "more", 10).len(), 10);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn no_fault_in_a_passage_loses_raw_data_or_keeps_it_unsaved() -> Outcome {
+    let faults = [FaultKind::Crash { lasting: MINUTE }, FaultKind::Wipe { lasting: MINUTE }];
+    // A pack takes 80 seconds on each link. A sender's wipe would take its unsaved frames with it.
+    for (fault, victim) in [(0, 0), (0, 2), (0, 3), (1, 2), (1, 3)] {
+        for after in [0, 100_000] {
+            let (mut world, nodes @ [.., middle, roomy], names) = passages();
+            let passing = |world: &Simulation| {
+                let unsaved = names.iter().filter(|it| !world.audit().was_saved(it));
+                unsaved.filter(|it| holders(world, it).contains(&middle)).count()
+            };
+            assert!(world.wait_for(24 * HOUR, |world| passing(world) > 0)?, "nothing passes");
+            world.run_for(after)?;
+            assert!(passing(&world) <= 1);
+            world.inject(nodes[victim], faults[fault]);
+            world.cut(middle, roomy);
+            world.run_for(HOUR)?;
+            assert_eq!(put_many(&mut world, middle, "more", 3).len(), 3);
+            world.connect(middle, roomy, 4_000_000);
+            let done = world
+                .wait_for(48 * HOUR, |it| names.iter().all(|name| it.audit().was_saved(name)))?;
+            assert!(done, "{:?} of node {victim}, after {after} ms", faults[fault]);
+            audited(world);
+        }
+    }
+    Ok(())
+}

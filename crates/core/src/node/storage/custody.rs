@@ -30,6 +30,8 @@ pub struct Custody {
     pub popular: BTreeSet<PackId>,
     /// Packs that were never saved, and for which this node has taken no token.
     pub passing: BTreeSet<PackId>,
+    /// Those of them that two other nodes have come to keep since the last poll.
+    passed: Vec<PackId>,
     pub spare_bytes: u64,
     /// What is spare only for raw data.
     pub stranded_bytes: u64,
@@ -47,6 +49,7 @@ impl Custody {
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
             passing: BTreeSet::new(),
+            passed: Vec::new(),
             spare_bytes: 0,
             stranded_bytes: 0,
             undrained_bytes: 0,
@@ -191,10 +194,11 @@ impl StorageMut<'_> {
         }
 
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
-        _ = match cell.was_saved() || cell.kept_by(me) {
-            true => custody.passing.remove(&pack),
-            false => custody.passing.insert(pack),
-        };
+        if !cell.was_saved() && !cell.kept_by(me) {
+            custody.passing.insert(pack);
+        } else if custody.passing.remove(&pack) && !manifest.label.is_results() {
+            custody.passed.push(pack);
+        }
         let drained = custody.is_drained(&self.cx.fleet, &cell);
         let role = self.cx.fleet.role(me);
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
@@ -235,6 +239,18 @@ impl StorageMut<'_> {
             self.mark_saved(&manifest);
             self.cx.notice(Notice::Saved(manifest));
         }
+    }
+
+    /// Deletes what has crossed this rover by its reserve. Left as cache, it would take tokens once a
+    /// keeper is overdue, and so fill the reserve just as a cut begins.
+    pub fn drop_passed_packs(&mut self) {
+        let mut packs = std::mem::take(&mut self.storage.custody.passed);
+        packs.retain(|&pack| {
+            self.cx.spec().role == Role::Rover
+                && !self.has_room_to_keep(pack)
+                && self.names.requests().wanters(pack).is_empty()
+        });
+        self.evict_unused(0, packs);
     }
 
     /// Whether this is a rover, and the pack has only ever had one keeper, which is another node.

@@ -253,11 +253,7 @@ impl StorageMut<'_> {
         held > 0
             && matches!(
                 tenant,
-                Tenant::Guest
-                    | Tenant::GuestResult
-                    | Tenant::Repair
-                    | Tenant::Overflow
-                    | Tenant::Passing
+                Tenant::Guest | Tenant::GuestResult | Tenant::Repair | Tenant::Overflow
             )
             && !self.cx.ledger.pack(pack).is_some_and(|cell| cell.was_saved() && !cell.saved())
             && bytes.saturating_add(held) > self.storage.room_for(self.cx, tenant)
