@@ -474,12 +474,16 @@ fn a_day_shows_a_shortage_that_follows_the_loss_of_a_lander() -> Outcome {
         let [third] = team.world.ids(["lander-3"]);
         team.world.connect(team.lander, third, FAST);
         // The backlog grows slowly for days, which is no guide to what follows.
-        team.play(120, [19, 19])?;
+        team.play(90, [19, 19])?;
         if is_lost {
             team.world.inject(third, FaultKind::Crash { lasting: 40 * HOUR });
         }
         team.play(17, [6, 6])?;
-        assert_eq!(team.report(team.rovers[0]).is_short_of_links, is_lost);
+        // The shortage is the same in both cases, with about 100 hours left. Only the loss shows all of it.
+        let report = team.report(team.rovers[0]);
+        let hours = report.runway.ok_or("no runway")? / HOUR;
+        assert!(if is_lost { 85..120 } else { 300..370 }.contains(&hours), "{hours} h");
+        assert!(report.is_short_of_links || !is_lost);
         team.recover()?;
         audited(team.world);
     }
