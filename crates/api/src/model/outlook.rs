@@ -22,7 +22,8 @@ pub struct Outlook {
     pub doubts: Vec<Loss>,
     /// Tasks whose holder is idle for want of their inputs. They may still be expected on time.
     pub awaiting_inputs: u32,
-    /// Of a plan that is only checked, how many more would be on time if every node had it before it begins.
+    /// Of a plan that is only checked, the tasks that miss because nodes hear of it late. The early spread
+    /// of shared inputs, which submitting ahead gains too, is not counted.
     #[serde(default)]
     pub more_if_ahead: u32,
 }

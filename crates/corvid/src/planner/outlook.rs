@@ -8,9 +8,11 @@ const BLOCKS_SHOWN: usize = 3;
 pub fn lines(outlook: &Outlook, others: &[OtherPlan]) -> Vec<(String, String)> {
     let mut lines = vec![("outlook".into(), outlook.total.to_string())];
     if outlook.more_if_ahead > 0 {
-        let more = words::count(outlook.more_if_ahead, "more task");
-        let how = "give the plan a `start`, and submit it a sol before that";
-        lines.push(("if ahead".into(), format!("{more} would be on time; {how}")));
+        let late = words::count(outlook.more_if_ahead, "task");
+        let how = "give it a `start`, and submit it a sol before that";
+        let more = "That also spreads shared inputs early, which this count leaves out";
+        let line = format!("rovers hear of the plan too late for about {late}; {how}. {more}");
+        lines.push(("if ahead".into(), line));
     }
     for it in outlook.by_priority.iter().filter(|_| outlook.by_priority.len() > 1) {
         lines.push((format!("priority {}", it.priority), it.expected.to_string()));

@@ -206,7 +206,7 @@ fn check_says_what_an_earlier_submission_would_gain() {
         basin.run("r1", "check now.toml --forecast f.csv --from r1").exits(0)
     };
     // The holder hears of the plan with ten minutes left.
-    check("13800,14400").says("more tasks would be on time; give the plan a `start`");
+    check("13800,14400").says("hear of the plan too late for about").says("this count leaves out");
     assert!(!check("0,14400").mentions("if ahead"));
 }
 
