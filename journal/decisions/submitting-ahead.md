@@ -42,8 +42,28 @@ Repeats were made as far ahead as the `silence`, which a storm outlasts. The cas
 The second column also has the rules of [what a short team sends](what-a-short-team-sends.md). **The gain has a price on a rover that fills up in the storm:** it now makes results there, which take room from its frames.
 The lead by itself gives 14,411 on time and 174 refused in seed 9202.
 
+A tester that is a model then tried smaller storms: `--rovers 10 --groups 2 --grain 100`, as a standing plan of 2,880 tasks. Each cell has the tasks on time and the frames refused.
+The two rules apply once a cut has outlasted the `silence`. A rover then starts no work below priority 9 unless it has room for so many sols of raw data.
+
+| Seed and disk | 0.6.0 | No rule | Room for two sols | Room until the cut is a week old (chosen) |
+| --- | --- | --- | --- | --- |
+| 9321, 36 GB | 1,311, 269 | 1,332, 268 | 1,314, 262 | 1,314, 262 |
+| 9322, 36 GB | 1,177, 97 | 1,272, 109 | 1,191, 99 | 1,194, 98 |
+| 9323, 36 GB | 1,450, 102 | 1,503, 102 | 1,451, 98 | 1,462, 100 |
+| 9324, 36 GB | 1,086, 347 | 1,088, 340 | 1,089, 334 | 1,089, 334 |
+| 9311, 48 GB | 1,635, 0 | 1,699, 0 | 1,669, 0 | 1,628, 0 |
+| 9313, 48 GB | 1,698, 0 | 1,793, 0 | 1,786, 0 | 1,716, 0 |
+
+So results made late in a storm cost frames in every seed that refused any. The chosen rule gives up nearly all of the lead's gain on small disks.
+The milder one keeps more, but still refuses frames in a cut of six sols, and tasks can be run later. To delete unsaved results instead would break promise 1 if a peer had just taken a copy.
+In seed 9202 the chosen rule has 13,923 on time and 173 refused. **Most of that seed's rise from 131 is still unexplained.** Results of the cut's first two days may be the cause.
+`why` says of a task that is held back so only that it waits for a slot.
+
+On two real nodes, a week of repeats of 200,000 tasks each, without their inputs, left a node at about 50 MB, and one cancel of all took 0.06 s. A store of 0.6.0 had its week a minute after the upgrade.
+The lead has one more price: a week's output names are bound, and a new program version fails a week of repeats.
+
 `check` asks its model a third time, as if every node had the plan, and prints the difference. It counts only the news of the plan, and not its shared inputs,
-so it understates: 0.7% of the tasks in a sol of `tactical`, where the runs above gained 6%.
+so it understates: 0.7% of the tasks in a sol of `tactical`, where the runs above gained 6%. So its line gives the figure as the tasks whose rovers hear too late, and not as the gain.
 
 ## A mistake
 

@@ -55,6 +55,27 @@ The last column also has [a week's lead for repeats](submitting-ahead.md#a-weeks
 
 In seed 9201 with items ten times as large, `reference`, `thin`, `tactical`, `lander-lost`, `nights-off`, a small `storm` and a small `--eviction-storm` each moved by -1 to +7 tasks on time, and refused nothing.
 
+## On new seeds
+
+A tester that is a model ran these with [the week's lead](submitting-ahead.md#a-weeks-lead-for-repeats) and the changes for urgent work, before its own fixes. Only `storm` has the rule for long cuts.
+
+| Short year | 0.6.0 | Now |
+| --- | --- | --- |
+| 9401 | 83.2%, 0 | 94.3%, 0 |
+| 9402 | 73.1%, 642 | 81.9%, 601 |
+| 9403 | 57.1%, 1,352 | 62.6%, 1,325 |
+
+The mean rose by 8.5 points, to 79.6%. That is far from the goal of 89%, since two of these seeds are very short of links.
+
+| On time in seed 9301, with `--groups 10 --grain 20` | 0.6.0 | Now |
+| --- | --: | --: |
+| `earth`, 20 rovers | 91.99% | 91.97% |
+| `orbiter-only`, 20 rovers | 87.28% | 87.25% |
+| `nights-off`, 20 rovers | 82.37% | 82.46% |
+| `storm`, 10 rovers and 6 sols | 49.70% | 49.74% |
+
+None of these refused a frame.
+
 ## What is left
 
 Rovers still refuse frames where the bound needs none. Results take a twentieth of the links, and could be spared them only by running every mesh beyond the team, in time.

@@ -12,7 +12,7 @@ use corvid_formats::scenario::FaultKind;
 use corvid_formats::{Source, parse_plan};
 use corvid_sim::{Options, Script, Simulation};
 
-use crate::{FAST, Outcome, audited};
+use crate::{FAST, MB, Outcome, audited};
 
 const FRAMES: u64 = 4;
 const TEAM: [&str; 2] = ["rover-3", "rover-4"];
@@ -89,6 +89,59 @@ fn so_does_one_that_has_been_cut_off_for_six_sols() -> Outcome {
     world.run_until(6 * SOL + 2 * HOUR)?;
     assert!((1..=FRAMES).all(|i| world.audit().was_saved(&format!("mesh/sol-6/{i}"))));
     audited(world);
+    Ok(())
+}
+
+/// Ten frames of 10 MB a sol, each with a result of 3 MB. The frames alone just fit for six sols.
+#[test]
+fn the_results_of_repeats_cost_a_rover_no_frame_in_a_storm() -> Outcome {
+    let block = |name, size, priority| {
+        format!(
+            "[[tasks]]\nname = '{name}/{{sol}}/{{i}}'\neach = {{ i = '0..9' }}\nkind = 'work'\n\
+             inputs = ['raw/{{sol}}/{{i}}']\nruntime = '10s'\noutput_size = '{size}'\n\
+             deadline = '20h'\nnear = 'rover-1'\npriority = {priority}\n"
+        )
+    };
+    let blocks = block("mesh", "3 MB", 5) + &block("alert", "1 kB", 9);
+    let plan = format!("repeat = {{ every = '1 sol', last = 5 }}\n{blocks}");
+    let script =
+        Script::new().nodes("rover", 1, "storage = '700 MB'\nslots = 1\nproduces = '100 MB'");
+    let mut world = script.landers(2).submit("lander-1", &plan).start();
+    let all @ [rover, ..] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.run_until(HOUR)?;
+    set_cut(&mut world, &[rover], true);
+    for sol in 0..6 {
+        world.run_until(sol * SOL + 2 * HOUR)?;
+        for i in 0..10 {
+            world.put_now(rover, &format!("raw/{sol}/{i}"), 10 * MB)?;
+            world.run_for(10 * MINUTE)?;
+        }
+    }
+    assert_eq!(world.audit().runners("alert/4/9"), [rover]);
+    set_cut(&mut world, &[rover], false);
+    world.run_for(6 * HOUR)?;
+    assert_eq!(audited(world).accepted, 120);
+    Ok(())
+}
+
+#[test]
+fn orders_reach_all_seven_repeats_that_are_made_and_those_after_them() -> Outcome {
+    let order = |verb: &str, at: &str, plan: &str| {
+        format!("[[{verb}]]\nat = '{at}'\nnode = 'rover-1'\nplan = '{plan}'\n")
+    };
+    let blocks = [order("cancel", "2h", "plan-0-1.."), order("cancel", "3 sol", "plan-0-6")];
+    let mut world = survey_with(SizeLimits::REAL, "", "20h", &blocks.concat());
+    world.run_until(2 * SOL)?;
+    let (plan, tasks) =
+        (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
+    let retry =
+        Command::OrderRepeats { plan, numbers: 4..=u32::MAX, tasks, orders: vec![Order::Retry] };
+    world.command(world.ids(["rover-2"])[0], retry)?;
+    world.run_until(4 * SOL + 10 * HOUR)?;
+    world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
+    world.run_until(9 * SOL + 10 * HOUR)?;
+    assert_eq!(on_time(&audited(world)), [1, 0, 0, 0, 1, 1, 0, 1, 1, 1].map(|it| it * FRAMES));
     Ok(())
 }
 
