@@ -108,6 +108,20 @@ A tester that is a model, and wrote none of the above, found two faults besides 
 On four linked nodes with no forecast, maps took about four minutes. After such a cut, none of eight came within 20 minutes at priority 8, and three did at priority 9. So the price for a near miss had not covered it.
 Now a result that is made while the links to its home, and to a third node, are likely to last counts as sure to get there. The test's maps are all on time.
 
+| On time | Without that rule | With it |
+| --- | --: | --: |
+| The fleet of 18, seeds 41 to 43: maps due in ten minutes, of 321, ahead and live | 321, 321 | 321, 321 |
+| Their median waits, ahead | 70 to 86 s | 70 to 86 s |
+| Maps due in three minutes | 306, 318 | 314, 319 |
+| `drives` at full size, seed 41: urgent tasks alone, and beside the bulk | 59.5%, 59.4% | 59.7%, 59.4% |
+| The maps' median wait there, beside the bulk | 187 s | 149 s |
+| Its other tasks, when those runs stopped after 0.52 sols | 109,098 | 108,588 |
+| `drives` with 20 rovers, seed 22: urgent tasks, and the others | 462, 6,224 | 464, 6,219 |
+| 20 rovers, seed 42, of the ceiling: `cut-off-teams`, `thin`, `tactical` | 79.25, 98.09, 83.41% | 79.25, 98.09, 83.47% |
+| `tactical --team-plans --mixed-deadlines` | 88.88% | 88.98% |
+
+So on seed 41 the bulk costs the urgent tasks 0.3 points. Seed 21, where it cost 4.8, was not run again, and seed 41 may just be kinder. Nor do I know whether the 510 other tasks are made up by the end of the sol.
+
 **A clock that was ahead.** A node that started weeks ahead rounded its deadlines as long past, and was to look again weeks later. Once its neighbours had outvoted the clock, those tasks stayed late: 1 of 19 was on time.
 Every duty is now dated again when mission time steps, and all 19 are. Loans are too, though no test showed harm without that.
 
