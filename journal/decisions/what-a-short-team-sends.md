@@ -66,6 +66,7 @@ A tester that is a model ran these with [the week's lead](submitting-ahead.md#a-
 | 9403 | 57.1%, 1,352 | 62.6%, 1,325 |
 
 The mean rose by 8.5 points, to 79.6%. That is far from the goal of 89%, since two of these seeds are very short of links.
+With those fixes, 9401 has 93.1%, 9402 is unchanged, and both refuse as many frames. Seed 9403 was not run again.
 
 | On time in seed 9301, with `--groups 10 --grain 20` | 0.6.0 | Now |
 | --- | --: | --: |
