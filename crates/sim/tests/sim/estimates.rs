@@ -100,3 +100,17 @@ fn every_node_hears_how_many_tasks_were_late_also_across_a_restart() -> Outcome 
     assert!(report.on_time > 0 && late == [40 - report.on_time as u32; 4], "{late:?} {report}");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the run is stopped")]
+fn known_issue_a_linked_holder_finishes_a_run_that_outlasts_its_lease() {
+    let plan = "[[tasks]]\nname = 't/1'\nkind = 'work'\ninputs = ['raw/1']\nruntime = '3m'\n\
+                output_size = '1 MB'\ndeadline = '1h'\n";
+    let script = Script::new().with("runtime_factor = 15").landers(3).rovers(3, "64 GB");
+    let mut world = script.submit("lander-1", plan).start();
+    world.connect_all(&[0, 1, 2, 3, 4, 5].map(NodeId), FAST);
+    world.run_for(3 * HOUR).unwrap();
+    world.put_now(NodeId(3), "raw/1", 1_000).unwrap();
+    assert!(finishes(&mut world, 1, 12 * HOUR));
+    assert_eq!(audited(world).most_runs, 1, "the run is stopped");
+}
