@@ -465,6 +465,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A rover with room deleted the last copy on a full lander's mark](bugs/rover-keeper-deletes-on-mark.md)
 - [A rover without inodes refused raw data, and kept its cache](bugs/no-inodes-never-evicts.md)
 - [A run that began as version 1 and ended as version 2 was accepted](bugs/run-outlives-its-vouch.md)
+- [A run that outlasts its lease is stopped, though its node is in contact](bugs/long-run-loses-its-lease.md)
 - [A scratch file named `output` emptied the result](bugs/scratch-named-output-empties-result.md)
 - [A script fails if it enters a scratch folder and names a draft after its output](bugs/scratch-after-cd-fails-task.md)
 - [A script's own `${output}` emptied the result](bugs/own-output-variable-empties-result.md)
