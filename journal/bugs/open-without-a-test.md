@@ -7,6 +7,9 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
+- **Repeats that are made a week ahead cost raw data on one seed** of a standing storm: 173 frames are refused, against 131 with a lead of two days. The cause was not found. By reading, other cache can also take a rover's reserve, as [passed packs did](../decisions/what-a-short-team-sends.md).
+- **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
+- **A restored node without slots** never claims a task whose unsaved result it has lost, so the task waits. That is by reading.
 
 These are costs and gaps in the checks:
 

@@ -36,6 +36,15 @@ Each was switched off in turn, and the new tests were run.
 
 The node's check that it can open its device, and the refusals in the fleet file, were not taken out.
 
+## A second newcomer
+
+Another model then had only the README and the new quickstart. It fed 12 JPEGs from a folder through Pillow, DuckDB and ReportLab on four nodes, and made **two corrections**, where the target is one.
+
+1. DuckDB chooses its reader by the extension, and the results of the first stage had none. Only DuckDB's message told of that.
+2. The PDF differed from its run by hand, which lacked `SOURCE_DATE_EPOCH`. With that, all 25 results were the same.
+
+The quickstart now says both, and no third newcomer has tried it. Right after `init`, `corvid kinds` also showed an empty table for 20 s, with no sign that the kinds were coming.
+
 ## Trying to break them
 
 A character device for two tasks was made in a scratch folder, and its holders were read from `/proc` every 30 ms.
