@@ -84,6 +84,30 @@ Seed 3077100054 shows the same at d5aee4c0: all nine runs of a task are recorded
 The case names a `home`, destroys it, and submits the plan after the retirement. In 3002100289 those happen at 447,880 s, 449,090 s and 449,963 s. The node rightly refuses with "home: rover-4 is retired; name another node".
 The other two seeds give the same refusal. A case now expects it, if its scenario has retired that home by then.
 
+## Rescued copies fill a lander
+
+**Open.** A model traced seed 2000777046 at d70d292a. `check_purged` says that `raw/0/1/2/1` "was deleted on release, and is on rover-1". Nothing is lost, and no answer is wrong. No fix was tried, and the check is unchanged.
+
+The seed passes at 2f29365a, so the change to releases in 7d31bcd9 was suspected. But 0.6.0 fails it with the same message, and with the same surplus on lander-1. At 47d3e2e4 it fails for `raw/0/1/1/2`, which was not traced. **Seen:**
+
+| Second | Event |
+| --- | --- |
+| 33,991 | A planner releases `raw/`. The frame's reader has been cancelled |
+| 56,459 | The reader is retried. Lander-2 moves the frame to a new pack ten seconds later, and rover-1 to another at 57,714 |
+| 58,908 to 65,111 | The reader is cancelled again, and retried on two nodes |
+| 66,347 to 66,363 | Lander-2, rover-2 and rover-1 each move the frame from one pack to a new one of their own |
+| 70,065 | Two of its packs have reached both landers, and are deleted everywhere. Two others never reach lander-1 |
+| 70,676 | Lander-1 answers `NoRoom` for such packs. It ends with 6 MB of room, and a frame has 40 |
+
+Lander-1 then has five pinned frames in eleven packs, so 240 of its 1,146 MB are surplus.
+
+**Read.** The packs that stay do so rightly, as in [3002900103](#released-data-rightly-stays): released raw data goes only once no rover is its keeper, and that takes both landers.
+The surplus is a fault of the product. Each node with a marked pack rescues it, unless it already has an unmarked copy (`is_wanted_after_all`). Nothing merges the new packs, and a pin of the name holds them all.
+
+**Likely fix.** Let a held name hold only one of the packs whose items have the same `born`. That deletes copies, so it needs a rule by which all nodes choose the same pack.
+
+**Test.** None. The seed shifts too easily to be one, and the case has yet to be staged.
+
 ## Seeds that fail at d41eeb1d or later
 
 A model traced these. Seeds 2000730291, 2301960306, 3002730079 and 3002730363 have passed since, which may be only a shift. Seed 2301960166 still fails.
