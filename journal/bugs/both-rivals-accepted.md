@@ -36,6 +36,12 @@ A second model weighed two ways to narrow that, and built neither, since each lo
 **The current term.** The same model read that a lesser plan could still win after sweeps that passed retired members of the *open* term by, though those may have carried the greatest, which starts early.
 It takes two retirements just after a term has opened, and was not staged. Such members now hold the lesser plan up until their term has ended.
 
+**A term that is in the ledger, but not yet weighed.** A model that read the code suspected that this hold had a gap, and it had. A message is merged whole, and its tasks are acted on before its terms.
+In between, the retired members had no seat any more, while the other plan still counted as ruled out from before their term. So the lesser plan got a vote.
+A plan is now ruled out only while the open term is the one last weighed. That can only withhold a vote or a count, and both are tried again when the term is weighed and at each round of chores.
+Acting on terms first was not chosen, since safety would then rest on an order. Random contacts cast the vote in 1 of 40 seeds, and `a_term_that_ends_frees_no_rival_before_it_is_weighed` scripts it and failed before.
+Two acceptances were not staged: the retired members must have carried the other plan, and a majority of the new term must each meet the gap.
+
 **A later hole.** A witness that heard of both plans in one contact took up one before the other, and in that moment voted for it as if it had no rival. Read: it could have counted votes too.
 It now backs no plan while the base has votes for another of the same name that it has yet to take up.
 A trace of `a_witness_that_returns_with_an_old_disk_does_not_free_the_others` showed the vote, and that test now forbids it.

@@ -184,7 +184,8 @@ impl Rivalry<'_> {
     /// Whether the ended terms can have carried none of the others.
     fn stands_alone(&self, leader: PlanId, contenders: &BTreeSet<PlanId>) -> bool {
         let ended = self.contests.ended.get(&self.panel_of(leader));
-        contenders.iter().all(|&plan| plan == leader || ended.is_some_and(|it| it.rules_out(plan)))
+        let is_out = |plan| ended.is_some_and(|it| it.rules_out(plan, &self.cx.ledger));
+        contenders.iter().all(|&plan| plan == leader || is_out(plan))
     }
 
     /// The retired nodes that may know of another contender's acceptance. If no ended term can have

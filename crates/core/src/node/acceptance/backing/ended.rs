@@ -73,8 +73,11 @@ impl Ended {
         });
     }
 
-    pub fn rules_out(&self, plan: PlanId) -> bool {
-        self.terms.get(&plan).is_some_and(Vec::is_empty)
+    /// A term can be in the ledger before it is noted, and the one that it ended may have carried the plan.
+    pub fn rules_out(&self, plan: PlanId, ledger: &Ledger) -> bool {
+        let noted = self.last.as_ref().and_then(|it| it.opened());
+        noted == ledger.terms_of(plan).and_then(|it| it.opened())
+            && self.terms.get(&plan).is_some_and(Vec::is_empty)
     }
 }
 

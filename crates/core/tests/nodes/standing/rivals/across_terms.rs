@@ -1,5 +1,6 @@
 //! Votes on rivals while terms change, contacts break off and nodes are retired.
 
+use corvid_core::io::Order;
 use corvid_core::node::inspect::Wait;
 
 use super::*;
@@ -83,6 +84,42 @@ fn either_rival_can_be_accepted_after_all_of_their_voters_have_met() {
         regroup(&mut bench, &[&[node, 4]]);
         assert_eq!(accepted_among(&bench, &plans), [plans[node]]);
     }
+}
+
+/// A retired member holds the lesser plan up. One message then ends its term and changes a task.
+#[test]
+fn a_term_that_ends_frees_no_rival_before_it_is_weighed() {
+    let (mut bench, plans) = submitted_in_order();
+    let (plan, task) = (plans[0], TaskId { plan: plans[0], index: 0 });
+    regroup(&mut bench, &[&[0, 2], &[1, 5]]);
+    (0..32).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 5]]));
+    (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 5]]));
+    let opened = |bench: &Bench, node: usize| {
+        bench.hosts[node].node.ledger().terms_of(plan).unwrap().opened().unwrap().id
+    };
+    let old = opened(&bench, 0);
+    // The sweeps have waited only for node 4.
+    bench.command(0, Command::Retire(NodeId(4))).unwrap();
+    bench.drain();
+    for node in [0, 1, 3, 5] {
+        bench.command(node, Command::Retire(NodeId(2))).unwrap();
+    }
+    (1..NODES).for_each(|node| bench.cut(0, node));
+    assert!(bench.run_until(|it| opened(it, 1) > old));
+    let order = Command::Order { plan, tasks: vec![task.alone()], order: Order::Priority(1) };
+    bench.command(1, order).unwrap();
+    bench.link(0, 1);
+    while opened(&bench, 0) == old {
+        assert!(bench.deliver(0, 1) | bench.deliver(1, 0));
+    }
+    let cell = bench.hosts[0].node.ledger().task(task).unwrap();
+    assert!(!cell.is_decided() && cell.votes.iter().all(|it| it.term <= old), "it backs one early");
+    // Too few of the members have seen every term proposed, so they wait for word of the retired.
+    for node in [2, 4] {
+        bench.command(0, Command::RetireDestroyed(NodeId(node))).unwrap();
+    }
+    (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 3, 5]]));
+    assert_eq!(accepted_among(&bench, &plans), [plan]);
 }
 
 /// Joins random pairs, and lets a few messages through.
