@@ -310,7 +310,8 @@ async fn run(
             progress.notified().await;
             let kept = Instant::now();
             let question = move |guard: &Guard, name: &str| guard.has_rotted(name, kept);
-            has_rotted = guarded.ask_in_turn(kept, question).await.unwrap_or(false);
+            has_rotted = guarded.ask_in_turn(kept, question).await.unwrap_or(false)
+                || programs.was_found_wrong(&baseline.identity, baseline.began);
         }
     };
     let stop = async {

@@ -110,6 +110,7 @@ fn digest_in(identities: &Identities) -> Option<u64> {
 /// A program as it was when a run began.
 pub struct Baseline {
     pub identity: Identities,
+    pub began: Instant,
     pub bundle: Option<Bundle>,
     /// Has an event once a file was written to or moved.
     writes: Option<OwnedFd>,
@@ -137,6 +138,8 @@ pub struct Guard {
     /// Why each kind that this start leaves to other nodes cannot run here.
     absences: Mutex<BTreeMap<String, String>>,
     verified: Mutex<BTreeMap<String, Verified>>,
+    /// When a hash last found each inode wrong. A bundle goes by that of its mark.
+    found_wrong: Mutex<BTreeMap<(u64, u64), Instant>>,
     /// Each is held while its kind is hashed.
     renewing: Mutex<BTreeMap<String, Arc<Mutex<()>>>>,
     pub(crate) turns: Turns,
@@ -159,6 +162,7 @@ impl Guard {
             devices: Vec::new(),
             absences,
             verified,
+            found_wrong: Mutex::default(),
             renewing,
             turns: Turns::default(),
             restless,
@@ -326,9 +330,25 @@ impl Guard {
         self.verify(name, kind, began, identities, took).is_some()
     }
 
+    /// Every kind that has the file must hash it before its next run.
+    fn note_wrong(&self, file: Option<Identity>) {
+        let Some(Identity { inode, .. }) = file else { return };
+        let mut verified = self.verified.lock();
+        verified.retain(|_, it| it.identities.iter().flatten().all(|it| it.inode != inode));
+        self.found_wrong.lock().insert(inode, Instant::now());
+    }
+
+    /// Rot can pass, so a good hash does not clear a run that began before a bad one.
+    pub fn was_found_wrong(&self, files: &Identities, since: Instant) -> bool {
+        let found = self.found_wrong.lock();
+        files.iter().flatten().any(|it| found.get(&it.inode) >= Some(&since))
+    }
+
     fn flaw(&self, name: &str, kind: &Kind, hashes_bundle: bool) -> Option<String> {
         let bundle = self.charter.clauses.bundles.get(name).filter(|_| hashes_bundle);
+        let mark = bundle.and_then(|bundle| identity(&self.charter.depot.mark(bundle)));
         if let Some(cause) = bundle.and_then(|bundle| self.charter.depot.examine(bundle)) {
+            self.note_wrong(mark);
             return Some(cause.into());
         } else if kind
             .command
@@ -348,6 +368,7 @@ impl Guard {
         if let Some(signed) = self.charter.clauses.programs.get(name)
             && path(kind).and_then(|path| hash(&path)).as_ref() != Some(signed)
         {
+            self.note_wrong(path(kind).and_then(|path| identity(&path)));
             return Some("its program is not the one that was signed".into());
         }
         let paths = self.vouched_paths(name, kind);
@@ -362,6 +383,7 @@ impl Guard {
             let differs =
                 |path: &PathBuf| present(path).as_ref() != self.vouches.hash_of(name, path);
             if let Some(path) = paths.into_iter().find(differs) {
+                self.note_wrong(identity(&path));
                 let flaw = match self.vouches.hash_of(name, &path) {
                     Some(_) => "is not as it was vouched for",
                     None => "came after the last vouch, and may not be whole",
@@ -393,6 +415,7 @@ impl Guard {
     }
 
     pub fn baseline(&self, name: &str) -> Baseline {
+        let began = Instant::now();
         let is_restless = self.restless.lock().contains(name);
         let writes = is_restless.then(|| self.watch_writes(name)).flatten();
         let is_recent = |it: &&Verified| it.seen.elapsed() < LONGEST_PAUSE;
@@ -416,7 +439,7 @@ impl Guard {
             }
             all
         });
-        Baseline { identity, bundle, writes }
+        Baseline { identity, began, bundle, writes }
     }
 
     fn identities_since(&self, name: &str, time: Instant) -> Option<Identities> {
@@ -439,7 +462,9 @@ impl Guard {
     pub fn is_unchanged(&self, name: &str, since: Baseline, ended: Instant) -> bool {
         let now = self.identities_since(name, ended);
         let now = now.unwrap_or_else(|| self.identities_by(name, digest_of_all));
-        if now == since.identity {
+        if self.was_found_wrong(&since.identity, since.began) {
+            return false;
+        } else if now == since.identity {
             return self.vouch_stands(name);
         }
         self.restless.lock().insert(name.to_owned());
@@ -511,6 +536,42 @@ mod tests {
         bytes[0] = 0;
         File::options().write(true).open(program).unwrap().write_all(&bytes[..1]).unwrap();
         assert!(guard.has_rotted("k", Instant::now()));
+    }
+
+    #[test]
+    fn no_run_counts_that_could_have_met_rot_which_has_passed() {
+        let dir = tempfile::tempdir().unwrap();
+        let kinds = [("finder", "p"), ("twin", "p"), ("other", "q")];
+        let tables = kinds.map(|(kind, file)| format!("[kind.{kind}]\ncommand=['./{file}']\n"));
+        let text = fleet_text(&["a"], &tables.concat());
+        let mut charter =
+            Charter::parse(&Source::new(dir.path().join("fleet.toml"), &text)).unwrap();
+        for (kind, file) in kinds {
+            charter.clauses.programs.insert(kind.into(), blake3::hash(b"one").to_string());
+            fs::write(dir.path().join(file), "one").unwrap();
+        }
+        let mut guard = Guard::new(Arc::new(charter), Vouches::default(), &[]);
+        let begin = |guard: &Guard, kind| {
+            let baseline = guard.baseline(kind);
+            assert!(guard.allows(kind, &baseline.identity));
+            baseline
+        };
+        let counts = |guard: &Guard, kind, baseline, ended| {
+            !guard.has_rotted(kind, ended) && guard.is_unchanged(kind, baseline, ended)
+        };
+        let waiting = kinds.map(|(kind, _)| (kind, begin(&guard, kind), Instant::now()));
+        // A write would change the file's identity, as rot does not. So the expected hash changes.
+        for (bytes, is_found) in [(b"rot", true), (b"one", false)] {
+            let signed = &mut Arc::get_mut(&mut guard.charter).unwrap().clauses.programs;
+            signed.insert("finder".into(), blake3::hash(bytes).to_string());
+            assert_eq!(guard.has_rotted("finder", Instant::now()), is_found);
+        }
+        let must_twin_hash_first = !guard.verified.lock().contains_key("twin");
+        for (kind, baseline, ended) in waiting {
+            assert_eq!(counts(&guard, kind, baseline, ended), kind == "other", "{kind}");
+            assert!(counts(&guard, kind, begin(&guard, kind), Instant::now()), "{kind}");
+        }
+        assert!(must_twin_hash_first);
     }
 
     #[test]
