@@ -101,4 +101,5 @@ A long task that ends alone still pays for a whole hash. That has three walks, f
 To hash only the files that a run opened would cost less. But the hash's own openings cannot be told from a task's, so with runs that overlap the set never shrinks.
 
 A failed run waits too, or rot would use up a task's attempts. The files' times are taken with the hash: otherwise a run could read rot, and then pass on the files that another run's find had restored.
+At first only the run whose hash found rot in an installed program was dropped. The others that waited hashed again, and counted if the rot had passed. Now the node keeps when each inode was last found wrong, and no run of any kind counts that began with that file before then. Rot that comes and goes between two hashes is still unseen.
 The hash reads through the page cache, as runs do, so rot under a cached page is found only once that page is read from the disk again.
