@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::bench::KIND;
-use crate::seals::cost::time_of;
+use crate::seals::cost::{exact_time_of, time_of};
 
 fn withdraw(bench: &mut Bench, node: usize, plan: PlanId) {
     order(bench, node, plan, Order::Withdraw { reason: "steep".into(), successor: None });
@@ -232,8 +232,8 @@ fn after_a_survey_the_trace_reads_only_the_filed_plans_that_a_revision_bears_on(
     assert!(turns >= 4, "{turns} turns");
     let mut taint = Arc::new(survey.into_taint());
     assert!(node.survey_for(&taint).is_none());
-    let surveyed = time_of(|| taint = node.outdates(&taint).unwrap().trace().into());
-    let at_once = time_of(|| _ = node.taint());
+    let surveyed = exact_time_of(|| taint = node.outdates(&taint).unwrap().trace().into());
+    let at_once = exact_time_of(|| _ = node.taint());
     assert!(2 * surveyed < at_once, "{surveyed} ns against {at_once}");
     let counts = |taint: &Taint| {
         taint.count([1, 2, 1].into_iter().zip(ids.clone()).map(|(n, id)| (id, 0..n)))

@@ -15,16 +15,22 @@ pub fn least_times(cases: [u32; 2], time: impl Fn(u32) -> u64) -> [u64; 2] {
     [0, 1].map(|case| rounds.iter().map(|round| round[case]).min().unwrap())
 }
 
-/// In nanoseconds of this thread's processor time.
+/// For showing that two costs are alike: all that are slight count as equal.
 pub fn time_of(work: impl FnOnce()) -> u64 {
+    exact_time_of(work).max(20_000_000)
+}
+
+/// In nanoseconds of this thread's processor time.
+pub fn exact_time_of(work: impl FnOnce()) -> u64 {
     let busy = || {
+        // Otherwise the count moves only with the scheduler's ticks.
+        std::thread::sleep(std::time::Duration::from_millis(1));
         let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         counts.split(' ').next().unwrap().parse::<u64>().unwrap()
     };
     let before = busy();
     work();
-    // The count moves only with the scheduler's ticks.
-    (busy() - before).max(20_000_000)
+    busy() - before
 }
 
 fn seal(bench: &mut Bench, node: usize, prefix: &str) {
