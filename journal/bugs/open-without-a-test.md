@@ -6,6 +6,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **A stopped run that keeps checkpoints holds its slot** for up to 10 s and a hash. `run` in the daemon's `jobs.rs` tells `Event::Exited` only for a run that finished or failed. Telling it for a stopped one too should cure that. This was found by reading, and a test needs a way to hold up the hash.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
+- **[Rescued copies fill a lander](seeds-that-still-fail.md#rescued-copies-fill-a-lander).** Only a swarm seed shows it. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **Repeats that are made a week ahead cost raw data on one seed** of a standing storm: 173 frames are refused, against 131 with a lead of two days. The cause was not found. By reading, other cache can also take a rover's reserve, as [passed packs did](../decisions/what-a-short-team-sends.md).
