@@ -78,3 +78,15 @@ They include the emulator, the tunnels, and the evidence that the audit copies.
 4. **Small items wear the disk.** In the short case a rover made 9 MB and wrote 288, since it flushes 124 times a second.
 
 The simulator did not end the short case within 109 CPU seconds. That was not traced.
+
+## After the changes for urgent work and the year
+
+These are simulated, with release builds, one run each. Every audit was clean. The three cases above were not run on separate machines again, so the cheaper runs are not in the table.
+
+At 42fb62de the sol of seed 9301 has 191,147 on time. Half its tasks are in after 12.6 hours, nine in ten after 24.8 and the last after 31.7, all as before. Its slots compute 62% of the time, have not heard of the plan 14%, and have work only out of reach 13%.
+
+| On time, of 200,010, for seed 9302 | be076b66 | 42fb62de | CPU seconds of each |
+| --- | --: | --: | --- |
+| `reference` | 188,630 | 188,636 | 96; 97 |
+| `tactical` | 127,313 | 127,250 | 135; 132 |
+| `earth` | 181,653 | 181,450 | 150; 148 |
