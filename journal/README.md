@@ -649,6 +649,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Four checks that had been eased](bugs/four-eased-checks.md)
 - [Four reasons for "no sound term after the calm"](bugs/terms-after-a-calm.md)
 - [Four slow uploads blocked `get --plan`](bugs/slow-uploads-block-get-plan.md)
+- [Four tests that failed by chance](bugs/tests-that-failed-by-chance.md)
 - [Full landers could not let go of released data](bugs/full-landers-deadlock-releases.md)
 - [Full landers did not use an empty one that was two hops away](bugs/levelling-stops-after-one-hop.md)
 - [full-disk-cuts-accepted-output](bugs/full-disk-cuts-accepted-output.md)
