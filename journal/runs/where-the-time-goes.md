@@ -90,3 +90,7 @@ At 42fb62de the sol of seed 9301 has 191,147 on time. Half its tasks are in afte
 | `reference` | 188,630 | 188,636 | 96; 97 |
 | `tactical` | 127,313 | 127,250 | 135; 132 |
 | `earth` | 181,653 | 181,450 | 150; 148 |
+
+**One run of 42fb62de on 63 processes of one machine failed its audit, and that is open.** It was `reference` of seed 9302 at 200 times the speed, begun just after the whole test suite. It had 187,642 on time, and 3.9% of duplicates against 1.9% simulated.
+Of 2,275 windows of agreement, 55 were late, and 47 of those count as violations. No other promise was broken. The host held the emulator up for 49 real seconds in all, and in the median late window a thread waited 48 mission seconds for a processor.
+Whether the host or the new code is the cause was not traced. The next step is to run it in turn with 2f29365a.
