@@ -4,6 +4,7 @@
 //! of their names, with GNU headers, mode 644 (755 for folders), and no owner or time.
 
 mod check;
+mod differences;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
@@ -14,6 +15,7 @@ use std::time::SystemTime;
 use tar::{Archive, Builder, EntryType, Header};
 
 pub use check::check;
+pub use differences::differences;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

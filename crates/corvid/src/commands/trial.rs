@@ -1,7 +1,6 @@
 //! `corvid try`
 
 mod bench;
-mod differences;
 mod upstream;
 
 use std::collections::BTreeSet;
@@ -95,7 +94,7 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
         runs.iter().rev().filter(|it| blocks.insert(plan.block(it.job.task.index).tasks.start))
     {
         tokio::time::sleep(RUNS_APART.saturating_sub(run.began.elapsed())).await;
-        let found = differences::between(&run.made, &bench.run_again(run).await?)?;
+        let found = differences_between(&run.made, &bench.run_again(run).await?)?;
         let name = &run.job.name;
         if !found.is_empty() {
             output.note(format!(
@@ -120,6 +119,14 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
         );
         text.field("hash", hash);
     })
+}
+
+fn differences_between(first: &Stored, second: &Stored) -> io::Result<Vec<String>> {
+    let are_folders = first.0.tree && second.0.tree;
+    let found =
+        corvid_tree::differences(File::open(&first.1)?, File::open(&second.1)?, are_folders)?;
+    let is_of_other_sort = found.is_empty() && first.0 != second.0;
+    Ok(if is_of_other_sort { vec!["the output is a folder in only one".into()] } else { found })
 }
 
 fn keep(args: &Args, &(Blob { hash, size, tree }, ref path): &Stored) -> anyhow::Result<()> {
