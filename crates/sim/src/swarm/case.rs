@@ -1,5 +1,6 @@
 //! One seed's scenario, as the files that a user would write.
 
+mod devices;
 mod gates;
 mod needs;
 mod outputs;
@@ -65,6 +66,8 @@ pub const FIRST_GATED_SEED: u64 = 2_301_000_000;
 pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
 /// Wide seeds that have the millions digit of this one also seal with counts.
 pub const FIRST_COUNTED_SEED: u64 = 2_005_000_000;
+/// Wide seeds that have the ten-millions digit of this one also have devices.
+pub const FIRST_DEVICE_SEED: u64 = 2_030_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -284,6 +287,9 @@ impl Case {
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
             needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
         }
+        if is_of_family(seed, FIRST_DEVICE_SEED) {
+            devices::add(dice, &mut files, &roster);
+        }
         if (FIRST_SLEEPY_SEED..FIRST_MAILED_SEED).contains(&seed) {
             sleep::add(dice, &mut files, &roster.names[..roster.rovers], now..duration);
         }
@@ -337,6 +343,11 @@ impl Case {
         let spans = calms.chain([(self.healed_at, &self.group)]);
         spans.map(|(span, linked)| span / MINUTE * linked.len().pow(2) as u64).sum()
     }
+}
+
+/// Whether it is a wide seed with the ten-millions digit of `first`.
+fn is_of_family(seed: u64, first: u64) -> bool {
+    seed >= FIRST_WIDE_SEED && seed / 10_000_000 % 10 == first / 10_000_000 % 10
 }
 
 fn small_limits(dice: &mut Dice) -> SizeLimits {
