@@ -104,6 +104,20 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.get("again/dug/ridge").data, b"1\n2\n")
         self.assertEqual(self.node.release(names=["dig/ridge"])["datasets"], 1)
 
+    def test_results_are_chosen_by_the_node_that_made_them(self):
+        self.node.put("by/raw", b"1\n")
+        task = {"name": "by/{r}", "kind": "sort", "inputs": ["by/raw"], "runtime": "1s"}
+        task |= {"output_size": "1 kB", "deadline": "1h"}
+        tasks = [task | {"each": {"r": [it]}, "nodes": [it]} for it in ("r1", "r2")]
+        self.node.submit({"name": "by", "tasks": tasks})
+        self.node.wait("by", timeout=60)
+        (made,) = self.node.tasks("by", ran_on="r2")
+        self.assertEqual(made["name"], "by/r2")
+        self.assertEqual(self.node.redo("by", None, "anew", ran_on="r2")["tasks"], 1)
+        self.node.withdraw("by", reason="bad rover", ran_on="r2")
+        marks = [it["withdrawn"] for it in self.node.tasks("by")]
+        self.assertEqual(marks, [False, True])
+
     def test_a_task_with_several_outputs_is_named_and_ordered_as_one(self):
         task = {**example.PLAN["tasks"][0], "name": "two/{site}", "inputs": ["never"]}
         size = {"size": task.pop("output_size")}

@@ -394,6 +394,7 @@ class Client:
         prefix: str = "",
         state: TaskState | None = None,
         holder: str | None = None,
+        ran_on: str | None = None,
         stuck: bool | None = None,
         latest: bool = False,
     ) -> Iterator[Task]:
@@ -402,6 +403,7 @@ class Client:
         With `latest`, those of revisions come in place of the tasks that they replace.
         """
         filters = {"prefix": prefix, "state": state, "holder": holder, "stuck": stuck}
+        filters["ran_on"] = ran_on
         if latest:
             return self._latest_tasks(plan, filters)
         return self._rows("tasks", {"plan": plan, **filters})
@@ -454,13 +456,33 @@ class Client:
         new: str,
         *,
         reading: Sequence[str] = (),
+        ran_on: str | None = None,
     ) -> Submitted:
         """Runs these tasks, and those built on them, again as the plan `new`.
 
         It reads the outputs of the earlier redos in `reading` in place of the old ones.
+        In place of `names`, `ran_on` chooses the results that this node alone made.
         """
-        body = {"tasks": _selection(names), "name": new, "reading": list(reading)}
+        tasks = _selection(names, ran_on)
+        body = {"tasks": tasks, "name": new, "reading": list(reading)}
         return cast(Submitted, self.call("POST", "redo", {"plan": plan}, body))
+
+    def withdraw(
+        self,
+        plan: str,
+        names: Sequence[str] | None = None,
+        *,
+        reason: str,
+        successor: str | None = None,
+        ran_on: str | None = None,
+    ) -> Ordered:
+        """Marks results, and all built on them, as not to be used. It cannot be undone.
+
+        In place of `names`, `ran_on` chooses the results that this node alone made.
+        """
+        action = {"withdraw": {"reason": reason, "successor": successor}}
+        order = {"tasks": _selection(names, ran_on), "action": action}
+        return cast(Ordered, self.call("POST", "orders", {"plan": plan}, order))
 
     def take_over(self, plan: str) -> None:
         """Makes this node the plan's home, so that all its results are brought here."""
@@ -742,8 +764,12 @@ def _address(folder: str | Path, api: Mapping[str, str]) -> str:
     return address
 
 
-def _selection(names: Sequence[str] | None) -> object:
-    return "all" if names is None else {"names": names}
+def _selection(names: Sequence[str] | None, ran_on: str | None = None) -> object:
+    if ran_on is None:
+        return "all" if names is None else {"names": names}
+    if names is not None:
+        raise ValueError("give names or ran_on, not both")
+    return {"ran_on": {"node": ran_on}}
 
 
 def _amendments(priority: int | None, deadline_s: float | None) -> Sequence[object]:

@@ -36,6 +36,18 @@ pub enum Selection {
     Ranges(Vec<[u32; 2]>),
     /// Such ranges of a revised plan and of its revisions, by their ids.
     Parts(BTreeMap<String, Vec<[u32; 2]>>),
+    /// For a withdrawal or a redo.
+    RanOn(RanOn),
+}
+
+/// The tasks whose result one node made, and no other is known to have made too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RanOn {
+    pub node: String,
+    /// Only those whose names start with this.
+    #[serde(default)]
+    pub prefix: String,
 }
 
 /// The tasks that pass a filter now. An order for the `tasks` is for just these, even if they move on.

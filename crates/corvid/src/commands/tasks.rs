@@ -21,6 +21,9 @@ pub struct Args {
     /// Only tasks that this node holds
     #[arg(long, value_name = "NODE")]
     holder: Option<String>,
+    /// Only tasks whose result this node alone made
+    #[arg(long, value_name = "NODE")]
+    ran_on: Option<String>,
     /// Only waiting tasks that depend on a failed or cancelled one
     #[arg(long)]
     stuck: bool,
@@ -41,6 +44,7 @@ pub fn run(args: Args) -> Outcome {
         prefix: args.prefix.unwrap_or_default(),
         state: args.state,
         holder: args.holder,
+        ran_on: args.ran_on,
         stuck: args.stuck.then_some(true),
         latest: false,
         name: None,

@@ -1,8 +1,8 @@
-use corvid_api::{Action, Client, Part, Selection, TasksQuery};
+use corvid_api::{Action, Client, Order, Part, Selection, TasksQuery};
 
 use crate::exit::Outcome;
 use crate::planner::Connection;
-use crate::planner::orders::{self, Tasks};
+use crate::planner::orders::{self, Results};
 
 /// Mark results, and all that was built on them, as not to be used
 ///
@@ -10,10 +10,11 @@ use crate::planner::orders::{self, Tasks};
 /// redo` does the work again under new names.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  corvid withdraw sol-3 --prefix mesh/ --reason 'wrong calibration' --successor sol-3b")]
+  corvid withdraw sol-3 --prefix mesh/ --reason 'wrong calibration' --successor sol-3b
+  corvid withdraw sol-3 --ran-on rover-7 --reason 'faulty processor'")]
 pub struct Args {
     #[command(flatten)]
-    tasks: Tasks,
+    results: Results,
     /// Shown to whoever tries to read them
     #[arg(long)]
     reason: String,
@@ -27,13 +28,18 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let action = Action::Withdraw { reason: args.reason, successor: args.successor };
-        let ordered = args.tasks.order(client, action).await?;
+        let order = Order { tasks: args.results.selection()?, action };
+        let ordered = client.order(&args.results.tasks.plan, &order).await?;
         let exit = orders::show(output, &ordered, "withdrew")?;
+        if let Selection::RanOn(_) = order.tasks {
+            // That reaches the revisions too.
+            return Ok(exit);
+        }
         let query = corvid_api::PlanQuery { plan: ordered.plan.clone(), stale: true };
         for part in client.revisions(&query).await.into_iter().flat_map(|view| view.answer.parts) {
             if part.plan != ordered.plan
                 && !part.tag.is_empty()
-                && let Some(names) = successors(client, &part, &args.tasks.selection()?).await?
+                && let Some(names) = successors(client, &part, &order.tasks).await?
             {
                 output.note(format!(
                     "The results of the revision {0} are not withdrawn, and `--latest` reads them. To \

@@ -1,6 +1,6 @@
 //! Giving an order about some of a plan's tasks.
 
-use corvid_api::{Action, Client, Order, Ordered, PlanQuery, Selection, Supposed, words};
+use corvid_api::{Action, Client, Order, Ordered, PlanQuery, RanOn, Selection, Supposed, words};
 
 use super::outlook;
 use super::output::Output;
@@ -29,6 +29,23 @@ impl Tasks {
 
     pub async fn order(&self, client: &Client, action: Action) -> anyhow::Result<Ordered> {
         Ok(client.order(&self.plan, &Order { tasks: self.selection()?, action }).await?)
+    }
+}
+
+/// The same for a command that can also choose by where they ran.
+#[derive(clap::Args)]
+pub struct Results {
+    #[command(flatten)]
+    pub tasks: Tasks,
+    /// Only the results that this node alone made, as `tasks --ran-on` lists them now
+    #[arg(long, value_name = "NODE", conflicts_with = "names")]
+    ran_on: Option<String>,
+}
+
+impl Results {
+    pub fn selection(&self) -> anyhow::Result<Selection> {
+        let Some(node) = self.ran_on.clone() else { return self.tasks.selection() };
+        Ok(Selection::RanOn(RanOn { node, prefix: self.tasks.prefix.clone().unwrap_or_default() }))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The planner's commands and the HTTP API, from the real binary against real nodes.
 
+mod bad_nodes;
 mod callers;
 mod charters;
 mod data;

@@ -27,6 +27,7 @@ mod outlook;
 mod parts;
 mod plans;
 mod put;
+mod ran_on;
 mod read;
 mod refusal;
 mod repeats;

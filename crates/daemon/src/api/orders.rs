@@ -1,5 +1,6 @@
 //! Cancelling, amending, retrying, withdrawing and redoing tasks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use corvid_core::plan::{MAX_PRIORITY, Plan, check_name};
 
 use super::authors::Author;
 use super::extract::{self, Posted, Query};
+use super::ran_on::Replaced;
 use super::refusal::{Result, invalid, refuse};
 use super::{Api, revisions, view};
 use crate::handle::Stopped;
@@ -101,6 +103,9 @@ impl Api {
     ) -> Result<Vec<(String, Selection)>> {
         let successors = match (order, &tasks) {
             (_, Selection::Parts(parts)) => Some(self.exact_shares(plan, parts).await?),
+            (Order::Withdraw { .. }, Selection::RanOn(on)) => {
+                Some(self.ran_on(plan, on, Replaced::Taken).await?)
+            }
             // A withdrawal is for good, and may be meant for just the results that were replaced.
             (Order::Withdraw { .. }, _) => None,
             _ => self.successors(plan, &tasks).await?,
@@ -123,13 +128,7 @@ pub async fn choose(
         let tasks = select(&definition, &selection)?;
         let counts = plan.count(&tasks);
         let count = |stage| counts.get(&stage).copied().unwrap_or(0);
-        // An order is a fact about tokens, so it would silently miss those that are not here.
-        if let unknown @ 1.. = count(Stage::Unknown) {
-            let tasks = words::count(unknown, "task");
-            let message =
-                format!("this node does not follow {tasks} of these; ask the submitting node");
-            return Err(refuse(Code::NotHere, message));
-        }
+        check_followed(&counts)?;
         let too_late = if withdraws { 0 } else { count(Stage::Accepted) };
         let (changed, marked) = match stopping {
             Some(order) => plan.changes(&tasks, &order),
@@ -140,6 +139,14 @@ pub async fn choose(
         Ok((plan.id, tasks, ordered))
     });
     chosen.await?.answer
+}
+
+/// An order is a fact about tokens, so it would silently miss those that are not here.
+pub fn check_followed(counts: &BTreeMap<Stage, u32>) -> Result<()> {
+    let Some(&unknown @ 1..) = counts.get(&Stage::Unknown) else { return Ok(()) };
+    let tasks = words::count(unknown, "task");
+    let message = format!("this node does not follow {tasks} of these; ask the submitting node");
+    Err(refuse(Code::NotHere, message))
 }
 
 /// A start can finish only one command that was begun, so an order of several is one commit.
@@ -176,14 +183,9 @@ pub async fn redo(
     Posted(Redo { tasks, name, reading }): Posted<Redo>,
 ) -> Result<Json<Submitted>> {
     check_name(&name)?;
-    let tasks = api.spell_out(tasks).await?;
     let asked = query.plan.clone();
     let id = api.inspect(move |node| view::find_plan(node, &asked)).await??.id.to_string();
-    if api.successors(&id, &tasks).await?.iter().flatten().any(|(plan, _)| *plan != id) {
-        return Err(invalid(
-            "revisions have replaced some of these tasks; revise the plan again instead",
-        ));
-    }
+    let (tasks, left_out) = api.choose_to_redo(&id, tasks).await?;
     let _turn = api.bulk_turn().await;
     let take = move |node: &Inspector| {
         let (state, old) = view::defined_plan(node, &query.plan)?;
@@ -223,7 +225,32 @@ pub async fn redo(
         };
         return Err(invalid(format!("{} would be {stuck}", new.name(task))));
     }
-    api.submit(Arc::into_inner(new).expect("the study has dropped its state"), author).await
+    let new = Arc::into_inner(new).expect("the study has dropped its state");
+    let mut submitted = api.submit(new, author).await?;
+    submitted.warnings.extend(left_out);
+    Ok(submitted)
+}
+
+impl Api {
+    /// The tasks of the plan with this id, and a warning for each revision whose tasks are left out.
+    async fn choose_to_redo(&self, id: &str, tasks: Selection) -> Result<(Selection, Vec<String>)> {
+        if let Selection::RanOn(on) = &tasks {
+            let shares = self.ran_on(id, on, Replaced::Left).await?.into_iter();
+            let (mut own, others): (Vec<_>, Vec<_>) = shares.partition(|(plan, _)| plan == id);
+            let advice = |(plan, _)| {
+                format!("the revision {plan} has results of {}; redo those by that id", on.node)
+            };
+            let advice = Vec::from_iter(others.into_iter().map(advice));
+            return Ok((own.pop().ok_or_else(|| invalid(advice.join("; ")))?.1, advice));
+        }
+        let tasks = self.spell_out(tasks).await?;
+        if self.successors(id, &tasks).await?.iter().flatten().any(|(plan, _)| plan != id) {
+            return Err(invalid(
+                "revisions have replaced some of these tasks; revise the plan again instead",
+            ));
+        }
+        Ok((tasks, Vec::new()))
+    }
 }
 
 /// Cuts sorted ranges into groups that each lie within [`BATCHES_A_TURN`] batches.
@@ -285,6 +312,7 @@ pub fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
             }
         }
         Selection::Parts(_) => Err(invalid("this call takes no `parts`")),
+        Selection::RanOn(_) => Err(invalid("only a withdrawal and a redo take `ran_on`")),
         Selection::Names(names) if names.is_empty() => Err(invalid("the order names no task")),
         Selection::Names(names) => {
             let mut indices = Vec::new();

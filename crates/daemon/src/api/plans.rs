@@ -308,13 +308,14 @@ pub async fn selection(
 
 fn task_filter(api: &Api, query: &TasksQuery) -> Result<TaskFilter> {
     let holder = query.holder.as_ref().map(|name| api.node_named(name)).transpose()?;
+    let ran_on = query.ran_on.as_ref().map(|name| api.node_named(name)).transpose()?;
     let stage = query.state.map(view::stage);
     let open_to = query.open_to.map(|order| match order {
         Switch::Cancel => Order::Cancel,
         Switch::Retry => Order::Retry,
     });
     let (prefix, name) = (query.prefix.clone(), query.name.clone());
-    Ok(TaskFilter { prefix, name, stage, holder, stuck: query.stuck, open_to })
+    Ok(TaskFilter { prefix, name, stage, holder, ran_on, stuck: query.stuck, open_to })
 }
 
 /// List a task's failed runs

@@ -72,6 +72,10 @@ impl Api {
         selection: &Selection,
         order: &Order,
     ) -> Result<Option<Chosen>> {
+        // It is for one repeat, since the node ran other tasks of each.
+        if let (Selection::RanOn(_), Order::Withdraw { .. }) = (selection, order) {
+            return Ok(None);
+        }
         let key = name.to_owned();
         let take = move |node: &Inspector| {
             let found = find(node, &key)?;

@@ -216,7 +216,7 @@ fn select_latest(
     match selection {
         Selection::All => {}
         Selection::Prefix(prefix) => latest.retain(|it| it.plain.starts_with(prefix)),
-        Selection::Ranges(_) | Selection::Parts(_) => {
+        Selection::Ranges(_) | Selection::Parts(_) | Selection::RanOn(_) => {
             let indices: HashSet<u32> =
                 orders::select(first, selection)?.into_iter().flatten().collect();
             latest.retain(|it| {

@@ -92,6 +92,8 @@ pub struct TasksQuery {
     pub state: Option<TaskState>,
     /// Only tasks whose run token this node holds.
     pub holder: Option<String>,
+    /// Only tasks whose result this node made, and no other is known to have made too.
+    pub ran_on: Option<String>,
     /// Only the waiting tasks that depend on a failed or cancelled one of the plan, or only the others.
     pub stuck: Option<bool>,
     /// Only tasks for which this order has something to do.

@@ -76,6 +76,8 @@ pub struct TaskFilter {
     pub prefix: String,
     pub stage: Option<Stage>,
     pub holder: Option<NodeId>,
+    /// Its result has no other maker. A task that is not followed here passes, since it may be so.
+    pub ran_on: Option<NodeId>,
     /// Whether it is among the [`PlanState::stuck_tasks`].
     pub stuck: Option<bool>,
     /// The task's whole name.
@@ -97,6 +99,13 @@ fn is_open_to(order: &Order, cell: Option<&TaskCell>, stage: Stage) -> bool {
         Order::Retry => cell.cancelled() || stage.is_ailing(),
         _ => !cell.cancelled(),
     })
+}
+
+/// Whether the node made the accepted result, or else all results so far, and no other made the same.
+fn is_sole_maker(node: NodeId, cell: &TaskCell) -> bool {
+    let open = cell.results().filter(|_| !cell.closed).map(|run| run.id);
+    let runs = cell.accepted.iter().copied().chain(open).flat_map(|run| cell.equals_of(run));
+    runs.map(|run| run.start.node == node).min() == Some(true)
 }
 
 /// The cell, if a planner is told who holds it.
@@ -454,6 +463,9 @@ impl PlanState {
         };
         let runs = self.staged(from.clamp(start, end)..end).filter(move |&(_, cell, stage)| {
             filter.admits(stage, held(cell).and_then(TaskCell::holder))
+                && filter.ran_on.is_none_or(|node| {
+                    stage == Stage::Unknown || cell.is_some_and(|it| is_sole_maker(node, it))
+                })
                 && filter.open_to.as_ref().is_none_or(|order| is_open_to(order, cell, stage))
         });
         let named = runs.flat_map(move |(tasks, ..)| {
