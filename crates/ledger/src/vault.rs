@@ -6,6 +6,7 @@
 mod pack_set;
 
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use self::pack_set::PackSet;
@@ -30,12 +31,38 @@ pub trait Vault: Debug + Send + Sync {
 
     fn manifest(&self, pack: PackId) -> Option<SharedManifest>;
 
+    /// The pack's bytes as stored. It may cost less than the manifest.
+    fn size(&self, pack: PackId) -> Option<u64> {
+        Some(self.manifest(pack)?.size())
+    }
+
     /// The packs with an item of this name.
     fn find(&self, name: NameKey) -> Vec<PackId>;
 
     /// The next few entries, in the order of their names. Without a pack, `after` stands before
     /// every entry of its name. None are left once it gives none.
     fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry>;
+
+    /// Passes over the names under `prefix`, from `first` on, of which no copy fits the clue. It may
+    /// stop early, and gives nothing once none is left.
+    fn seek(&self, _prefix: &str, first: &str, _clue: Clue) -> Option<Box<str>> {
+        Some(first.into())
+    }
+
+    /// Offers all copies under a prefix, in the order of their names. A stretch that is not taken
+    /// comes again in parts.
+    fn add_up(&self, prefix: &str, take: &mut dyn FnMut(Share) -> bool) {
+        let packs =
+            Vec::from_iter(self.inventory().packs.iter().filter_map(|it| self.manifest(it)));
+        let copies = packs
+            .iter()
+            .flat_map(|pack| pack.items.iter().map(|item| (&*item.name, pack.id, item.blob.size)));
+        let mut copies = Vec::from_iter(copies.filter(|(name, ..)| name.starts_with(prefix)));
+        copies.sort_unstable();
+        for (name, pack, bytes) in copies {
+            take(Share::Copy { name, pack, bytes });
+        }
+    }
 
     /// A volume whose record is durable. A node whose driver gives none keeps their bytes in memory.
     fn volume(&self, _number: u32) -> Option<Arc<Volume>> {
@@ -51,6 +78,30 @@ pub trait Vault: Debug + Send + Sync {
 
 /// An item's name, and its pack.
 pub type Entry = (Box<str>, PackId);
+
+/// What a search asks of an item.
+#[derive(Clone, Copy)]
+pub enum Clue<'a> {
+    Attribute(&'a str, &'a str),
+    /// In mission time.
+    Made(&'a Range<Millis>),
+}
+
+/// Some of the stored bytes.
+pub enum Share<'a> {
+    Copy {
+        name: &'a str,
+        pack: PackId,
+        bytes: u64,
+    },
+    /// All copies of the `count` names in a range. None has more than `depth` slashes.
+    Stretch {
+        names: Range<&'a str>,
+        count: u64,
+        bytes: u64,
+        depth: usize,
+    },
+}
 
 impl dyn Vault {
     pub fn has_under(&self, prefix: &str) -> bool {

@@ -8,7 +8,7 @@ use rusqlite::{Connection, ErrorCode, Row};
 
 use crate::census::Census;
 use crate::error::{At, Damage, Error, Result};
-use crate::table::{self, Contents, SELECT};
+use crate::table::{self, Contents, ENTRY, STOWAGE};
 
 /// Bounds the search for readable rows between unreadable ones, to about a second.
 const MAX_PROBES: usize = 50_000;
@@ -36,20 +36,26 @@ pub fn read(
 ) -> Result<Contents> {
     let mut contents = Contents { census, ..Contents::default() };
     let verdict = table::has_sound_schema(connection).and_then(|is_sound| match is_sound {
-        true => verdict(connection, "integrity_check"),
+        true => verdict(connection, "integrity_check(1)"),
         false => Ok("its schema is wrong".into()),
     });
     let verdict: String = match verdict {
         Err(error) if is_damage(&error) => error.to_string(),
         other => other.at(path)?,
     };
-    let mut take = |row: &Row| contents.add(row);
-    if verdict == "ok" {
-        scan(connection, &mut (0..i64::MAX), Order::Rising, &mut take).at(path)?;
-    } else {
-        damage.push(Damage::Database(verdict.lines().last().unwrap_or_default().into()));
-        probe(connection, &mut take).at(path)?;
+    for table in [ENTRY, STOWAGE] {
+        contents.census.is_counting = table == STOWAGE;
+        let mut take = |row: &Row| contents.add(row);
+        if verdict != "ok" {
+            probe_in(connection, table, &mut take).at(path)?;
+        } else if table::exists(connection, table).at(path)? {
+            scan(connection, table, &mut (0..i64::MAX), Order::Rising, &mut take).at(path)?;
+        }
     }
+    if verdict != "ok" {
+        damage.push(Damage::Database(verdict.lines().last().unwrap_or_default().into()));
+    }
+    contents.census.compare(connection, &contents.summary);
     if contents.unknown > 0 {
         return Err(Error::UnknownRecord(path.into()));
     }
@@ -61,7 +67,7 @@ pub fn read(
 
 /// The first flaw that this check of SQLite's finds, or `ok`.
 pub fn verdict(connection: &Connection, check: &str) -> rusqlite::Result<String> {
-    connection.query_row(&format!("PRAGMA {check}(1)"), [], |row| row.get(0))
+    connection.query_row(&format!("PRAGMA {check}"), [], |row| row.get(0))
 }
 
 #[derive(Clone, Copy)]
@@ -73,12 +79,14 @@ enum Order {
 /// Reads rows from one end of `ids`, and leaves in `ids` those that an error kept it from.
 fn scan(
     connection: &Connection,
+    table: &str,
     ids: &mut Range<i64>,
     order: Order,
     take: &mut dyn FnMut(&Row),
 ) -> rusqlite::Result<()> {
     let direction = if let Order::Rising = order { "ASC" } else { "DESC" };
-    let sql = format!("{SELECT} WHERE rowid >= ?1 AND rowid < ?2 ORDER BY rowid {direction}");
+    let select = table::select(table);
+    let sql = format!("{select} WHERE rowid >= ?1 AND rowid < ?2 ORDER BY rowid {direction}");
     let mut statement = connection.prepare_cached(&sql)?;
     let mut rows = statement.query([ids.start, ids.end])?;
     while let Some(row) = rows.next()? {
@@ -93,16 +101,21 @@ fn scan(
     Ok(())
 }
 
-/// Closes in on each unreadable stretch of ids from both ends, then tries its middle.
+/// Takes every row of both tables that can be read.
 pub fn probe(connection: &Connection, take: &mut dyn FnMut(&Row)) -> rusqlite::Result<()> {
-    if connection.prepare(SELECT).is_err_and(|error| is_damage(&error)) {
+    [ENTRY, STOWAGE].into_iter().try_for_each(|table| probe_in(connection, table, take))
+}
+
+/// Closes in on each unreadable stretch of ids from both ends, then tries its middle.
+fn probe_in(db: &Connection, table: &str, take: &mut dyn FnMut(&Row)) -> rusqlite::Result<()> {
+    if db.prepare(&table::select(table)).is_err_and(|error| is_damage(&error)) {
         return Ok(());
     }
     let mut unread: VecDeque<_> = (0..48).map(|bit| 1_i64 << bit..2 << bit).collect();
     for _ in 0..MAX_PROBES {
         let Some(mut ids) = unread.pop_front() else { break };
         for order in [Order::Rising, Order::Falling] {
-            match scan(connection, &mut ids, order, take) {
+            match scan(db, table, &mut ids, order, take) {
                 Err(error) if !is_damage(&error) => return Err(error),
                 _ => {}
             }

@@ -14,7 +14,7 @@ use crate::census::Census;
 use crate::directory::{self, DATABASE, Owner};
 use crate::error::{At, Damage, Result, is_unreadable};
 use crate::table::Contents;
-use crate::{log, mend, salvage, skim, tally};
+use crate::{log, mend, old_index, salvage, skim, tally};
 
 /// How every `records.db` begins: pages of 4 KiB with no spare bytes, and a write-ahead log.
 const HEADER: &[u8; 24] = b"SQLite format 3\0\x10\0\x02\x02\0\x40\x20\x20";
@@ -24,6 +24,11 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// A file that is there from when damage is found until it is repaired.
 pub fn repair_marker(dir: &Path) -> PathBuf {
     directory::with_suffix(&dir.join(DATABASE), ".repair")
+}
+
+/// A file that is there from when a read or a commit has failed until all of the database has been checked.
+pub fn doubt_marker(dir: &Path) -> PathBuf {
+    directory::with_suffix(&dir.join(DATABASE), ".damaged")
 }
 
 pub struct Survey {
@@ -37,9 +42,17 @@ pub struct Survey {
 
 impl Survey {
     /// Looks for the signs that SQLite would wipe out or overlook, so it comes before any connection.
-    pub fn begin(dir: &Path, owner: Option<&Owner>, has_bytes: bool) -> Result<Self> {
+    /// Unless it `is_thorough`, a passing error can be taken for damage.
+    pub fn begin(
+        dir: &Path,
+        owner: Option<&Owner>,
+        has_bytes: bool,
+        is_thorough: bool,
+    ) -> Result<Self> {
         let database = directory::database(dir);
-        wait_until_readable(&database);
+        if is_thorough {
+            wait_until_readable(&database);
+        }
         let mut damage = Vec::from_iter(log::check(&database)?);
         let lacks_first_page = lacks_only_first_page(&database);
         if database.metadata().map_or(0, |file| file.len()) == 0 {
@@ -84,8 +97,11 @@ impl Survey {
         connection: &Connection,
         files: &BTreeMap<u64, u64>,
     ) -> Result<Contents> {
-        let Some(contents) = skim::read(connection, &self.database, files) else {
-            return self.read(connection, Census::begin(connection, files));
+        let mut census = Census::new(files);
+        census.unconverted = old_index::packs(connection);
+        let skimmed = || skim::read(connection, &self.database, files, true);
+        let Some(contents) = census.unconverted.is_empty().then(skimmed).flatten() else {
+            return self.read(connection, census);
         };
         self.check(&contents);
         Ok(contents)
@@ -103,7 +119,7 @@ impl Survey {
 }
 
 /// A repair gives up what it cannot read, so an error must last before it counts as damage.
-fn wait_until_readable(database: &Path) {
+pub fn wait_until_readable(database: &Path) {
     let is_refused = |suffix| {
         let file = File::open(directory::with_suffix(database, suffix));
         let read = file.and_then(|mut file| io::copy(&mut file, &mut io::sink()));

@@ -95,7 +95,9 @@ impl Api {
     ) -> Result<View<T>> {
         let View { as_of, answer } = self.view(stale, take).await?.0;
         let work = move || View { answer: work(answer, &as_of), as_of };
-        Ok(self.turns.view_threads.run(u64::MAX, work).await)
+        let view = self.turns.view_threads.run(u64::MAX, work).await;
+        // A store that cannot read answers with nothing.
+        if self.handle.store().has_misled() { Err(crate::Stopped.into()) } else { Ok(view) }
     }
 
     /// The rows that `rows` makes of each key. The view is dated by the first, which is the oldest.

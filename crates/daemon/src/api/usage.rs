@@ -1,7 +1,7 @@
 //! What datasets take on this node, and what a release would free.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
@@ -25,16 +25,10 @@ pub async fn usage(State(api): State<Api>, Query(query): Query<UsageQuery>) -> A
         Ok((node.catalog(), Usage { reclaimable_bytes, awaited, ..Usage::default() }))
     };
     let add_up = move |(catalog, mut usage): (Catalog, Usage), _: &_| {
-        let mut folders = BTreeMap::<String, (u64, u64)>::new();
-        let depth = query.prefix.len();
-        catalog.visit(&BTreeSet::new(), &[query.prefix], |item, is_first| {
-            let count = u64::from(is_first);
-            (usage.datasets, usage.bytes) = (usage.datasets + count, usage.bytes + item.blob.size);
-            if let Some(at) = item.name[depth..].find('/') {
-                let (datasets, bytes) = folders.entry(item.name[..=depth + at].into()).or_default();
-                (*datasets, *bytes) = (*datasets + count, *bytes + item.blob.size);
-            }
-        });
+        let mut folders = catalog.usage(&query.prefix);
+        (usage.datasets, usage.bytes) =
+            folders.values().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+        folders.remove(&query.prefix);
         let row = |(prefix, (datasets, bytes))| FolderUsage { prefix, datasets, bytes };
         usage.folders = folders.into_iter().map(row).collect();
         usage.folders.sort_by_key(|folder| Reverse(folder.bytes));

@@ -13,6 +13,7 @@ mod moves;
 mod open_packs;
 mod packs;
 mod reuse;
+mod searches;
 mod support;
 mod surroundings;
 mod terms;

@@ -12,7 +12,7 @@ use crate::ids::{NameKey, PackId};
 use crate::ledger::copies::PackCell;
 use crate::pack::{Item, Origin, SharedManifest};
 use crate::time::Millis;
-use crate::vault::{Entry, PackSet, Vault};
+use crate::vault::{Clue, Entry, PackSet, Share, Vault};
 
 /// The stored packs. Cheap to take.
 pub struct Catalog {
@@ -114,20 +114,84 @@ impl Catalog {
         let items = packs.flat_map(|(pack, _)| &pack.items).filter(|item| filter.admits(item));
         let in_memory = first_after(items.map(|item| &*item.name), after, limit);
         let mut names: BTreeSet<String> = in_memory.into_iter().map(Into::into).collect();
-        let mut stowed = BTreeSet::new();
         if !filter.unsaved || self.unsaved.iter().any(|pack| self.stowed.contains(pack)) {
-            let later = self.stowed_under(&filter.prefix, after).filter(|(name, pack)| {
+            names.append(&mut self.stowed_names(filter, after, limit));
+        }
+        names.into_iter().take(limit).collect()
+    }
+
+    /// The index passes over what cannot match, and the manifests judge the rest.
+    fn stowed_names(&self, filter: &Filter, after: &str, limit: usize) -> BTreeSet<String> {
+        let (mut names, mut read) = (BTreeSet::new(), FxHashMap::default());
+        let mut from = Some(Box::from(after.max(&filter.prefix)));
+        while let Some(first) = from.take().and_then(|from| self.seek(filter, from)) {
+            let later = self.stowed_under(&filter.prefix, &first).filter(|(name, pack)| {
                 **name > *after && (!filter.unsaved || self.unsaved.contains(*pack))
             });
-            let mut read = FxHashMap::default();
-            for (name, _) in later.filter(|entry| self.admits(filter, entry, &mut read)) {
-                if stowed.insert(name.into()) && stowed.len() >= limit {
+            for entry in later {
+                if self.admits(filter, &entry, &mut read) {
+                    if names.insert(entry.0.into()) && names.len() >= limit {
+                        break;
+                    }
+                } else if entry.0 > first {
+                    from = Some(entry.0);
                     break;
                 }
             }
         }
-        names.append(&mut stowed);
-        names.into_iter().take(limit).collect()
+        names
+    }
+
+    /// The first name, from this one on, that may fit every part of the filter.
+    fn seek(&self, filter: &Filter, mut name: Box<str>) -> Option<Box<str>> {
+        let attributes = filter.attributes.iter().map(|(key, value)| Clue::Attribute(key, value));
+        let clues = Vec::from_iter(attributes.chain(filter.made.as_ref().map(Clue::Made)));
+        let (mut turns, mut agreed) = (clues.iter().cycle(), 0);
+        while agreed < clues.len() {
+            let next = self.vault.seek(&filter.prefix, &name, *turns.next()?)?;
+            (agreed, name) = (if next == name { agreed + 1 } else { 1 }, next);
+        }
+        Some(name)
+    }
+
+    /// Adds up the datasets under a prefix, and their copies' stored bytes, by the folder next below it. Those
+    /// in no such folder are under the prefix itself. It reads no stowed manifest.
+    pub fn usage(&self, prefix: &str) -> BTreeMap<String, (u64, u64)> {
+        let mut folders = BTreeMap::<String, (u64, u64)>::new();
+        let folder_end =
+            |name: &str| prefix.len() + name[prefix.len()..].find('/').map_or(0, |at| at + 1);
+        let mut add = |name: &str, count, bytes| {
+            let totals = folders.entry(name[..folder_end(name)].into()).or_default();
+            *totals = (totals.0 + count, totals.1 + bytes);
+        };
+        let mut in_memory = BTreeSet::new();
+        for item in self.packs.iter().flat_map(|(pack, _)| &pack.items) {
+            if item.name.starts_with(prefix) {
+                add(&item.name, in_memory.insert(&*item.name).into(), item.blob.size);
+            }
+        }
+        let mut last = String::new();
+        self.vault.add_up(prefix, &mut |share| match share {
+            Share::Copy { name, pack, bytes } => {
+                if self.stowed.contains(pack) {
+                    add(name, (name != last && !in_memory.contains(name)).into(), bytes);
+                    name.clone_into(&mut last);
+                }
+                true
+            }
+            // A pack that has been woken is still in the index, so names in memory are judged one by one.
+            Share::Stretch { names, count, bytes, depth } => {
+                let folder = &names.start[..folder_end(names.start)];
+                let is_in_one_folder = depth == prefix.matches('/').count()
+                    || folder != prefix && names.end.starts_with(folder);
+                let is_taken = is_in_one_folder && in_memory.range(names.clone()).next().is_none();
+                if is_taken {
+                    add(names.start, count, bytes);
+                }
+                is_taken
+            }
+        });
+        folders
     }
 
     fn stowed_under<'a>(
@@ -256,6 +320,130 @@ pub(super) fn first_after<S: Ord + AsRef<str>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Hash;
+    use crate::pack::{Blob, Label, Manifest, Stamp};
+    use crate::vault::Inventory;
+
+    /// A vault that offers stretches by halves, and passes over all that it may.
+    #[derive(Debug)]
+    struct Halves(Vec<SharedManifest>);
+
+    impl Halves {
+        fn items(&self) -> Vec<(&Item, PackId)> {
+            let items = self.0.iter().flat_map(|pack| pack.items.iter().map(|it| (it, pack.id)));
+            let mut items = Vec::from_iter(items);
+            items.sort_by_key(|&(item, pack)| (&item.name, pack));
+            items
+        }
+    }
+
+    fn offer(names: &[&[(&Item, PackId)]], end: &str, take: &mut dyn FnMut(Share) -> bool) {
+        let copies = || names.iter().copied().flatten();
+        let Some(depth) = copies().map(|it| it.0.name.matches('/').count()).max() else { return };
+        let (count, bytes) = (names.len() as u64, copies().map(|it| it.0.blob.size).sum());
+        if !end.is_empty()
+            && take(Share::Stretch { names: &names[0][0].0.name..end, count, bytes, depth })
+        {
+            return;
+        } else if let [copies] = names {
+            for &(item, pack) in *copies {
+                take(Share::Copy { name: &item.name, pack, bytes: item.blob.size });
+            }
+            return;
+        }
+        let (first, second) = names.split_at(names.len() / 2);
+        offer(first, &second[0][0].0.name, take);
+        offer(second, end, take);
+    }
+
+    impl Vault for Halves {
+        fn inventory(&self) -> Inventory {
+            unreachable!("a catalog has its own")
+        }
+
+        fn has(&self, _: PackId) -> bool {
+            unreachable!("a catalog has its own inventory")
+        }
+
+        fn manifest(&self, pack: PackId) -> Option<SharedManifest> {
+            self.0.iter().find(|it| it.id == pack).cloned()
+        }
+
+        fn find(&self, _: NameKey) -> Vec<PackId> {
+            unreachable!("no name is looked up")
+        }
+
+        fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry> {
+            let later = self.items().into_iter().filter(|it| (&*it.0.name, Some(it.1)) > after);
+            later.map(|(item, pack)| (item.name.clone(), pack)).take(5).collect()
+        }
+
+        fn seek(&self, prefix: &str, first: &str, clue: Clue) -> Option<Box<str>> {
+            let mut filter = Filter { prefix: prefix.into(), ..Filter::default() };
+            match clue {
+                Clue::Attribute(key, value) => {
+                    _ = filter.attributes.insert(key.into(), value.into())
+                }
+                Clue::Made(span) => filter.made = Some(span.clone()),
+            }
+            let mut items = self.items().into_iter().map(|(item, _)| item);
+            items.find(|it| *it.name >= *first && filter.admits(it)).map(|it| it.name.clone())
+        }
+
+        fn add_up(&self, prefix: &str, take: &mut dyn FnMut(Share) -> bool) {
+            let mut items = self.items();
+            items.retain(|it| it.0.name.starts_with(prefix));
+            offer(&Vec::from_iter(items.chunk_by(|a, b| a.0.name == b.0.name)), "", take);
+        }
+    }
+
+    #[test]
+    fn totals_and_searches_are_the_same_whichever_packs_are_stowed_or_woken() {
+        let item = |k: u32| {
+            let folder = ["raw/", "raw/a/", "raw/a-", "raw/b/c/", "rawer/", ""][k as usize % 6];
+            let blob = Blob { hash: Hash::VOID, size: k.into(), tree: false };
+            let attributes = [("x", k % 5), ("y", k % 7)].map(|(a, b)| (a.into(), b.to_string()));
+            let origin = Origin::Raw { attributes: attributes.into() };
+            let made = Stamp::at(Millis::from(k) * 1000);
+            Item { made, ..Item::new(format!("{folder}{}", k * k % 31), blob, origin) }
+        };
+        let pack = |seq: u32| {
+            let label = Label { to: Vec::new(), priority: 5, due: None };
+            let items = (seq * 10..seq * 10 + 10).map(item).collect();
+            Arc::new(Manifest { id: PackId { seq, ..PackId::default() }, label, items })
+        };
+        let set_of = |seqs| {
+            let mut packs = PackSet::default();
+            packs.insert_run(PackId::default().start, seqs);
+            packs
+        };
+        let catalog = |stowed: Range<u32>, indexed: Range<u32>| Catalog {
+            packs: (0..20).filter(|it| !stowed.contains(it)).map(|it| (pack(it), false)).collect(),
+            stowed: set_of(stowed),
+            unsaved: PackSet::default(),
+            vault: Arc::new(Halves(indexed.map(pack).collect())),
+            disputed: Vec::new(),
+        };
+        let plain = catalog(0..0, 0..0);
+        assert_eq!(plain.usage("").values().map(|it| it.1).sum::<u64>(), (0..200).sum());
+        for other in [catalog(0..20, 0..20), catalog(2..19, 1..19), catalog(5..9, 0..20)] {
+            for prefix in ["", "raw", "raw/", "raw/a", "raw/b/c/1", "none"] {
+                assert_eq!(other.usage(prefix), plain.usage(prefix), "{prefix}");
+                for (x, y, made) in
+                    [("1", "3", None), ("2", "", Some(50_000..120_000)), ("9", "", None)]
+                {
+                    let attributes = [("x", x), ("y", y)].into_iter().filter(|it| !it.1.is_empty());
+                    let attributes = attributes.map(|(a, b)| (a.into(), b.into())).collect();
+                    let filter = Filter { prefix: prefix.into(), attributes, made, unsaved: false };
+                    for (after, limit) in [("", 99), ("raw/a/", 2)] {
+                        let [found, right] =
+                            [&other, &plain].map(|it| it.names(&filter, after, limit));
+                        assert_eq!(found, right, "{filter:?}");
+                    }
+                }
+            }
+        }
+    }
 
     #[test]
     fn a_page_is_the_start_of_the_sorted_names() {

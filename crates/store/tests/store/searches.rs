@@ -1,0 +1,113 @@
+//! The index answers as a reading of every manifest would, and passes over what it can.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use corvid_protocol::ids::{NameKey, PackId};
+use corvid_protocol::io::Write;
+use corvid_protocol::pack::{Item, Origin, Stamp};
+use corvid_protocol::vault::{Clue, Share, Vault};
+use corvid_store::Inspection;
+
+use crate::support::{Disk, Sample, deleting, id, storing};
+
+const PACKS: u32 = 60;
+
+fn chance(seed: impl Into<u64>, below: u32) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(&seed.into().to_le_bytes()) % u64::from(below)) as u32
+}
+
+/// Long names make a deep tree of few items. Some names are in several packs, or twice in one.
+fn sample(seq: u32) -> Sample {
+    let mut sample = Sample::new(seq, &Vec::from_iter((0..100).map(|k| k % 7)));
+    for (item, k) in Arc::make_mut(&mut sample.manifest).items.iter_mut().zip(seq * 100..) {
+        let number = if k % 9 == 0 { chance(k, 600) } else { k };
+        let tail = "é".repeat(chance(number, 150) as usize);
+        item.name = format!("raw/{}/{number}{tail}", number / 500).into();
+        item.made = Stamp::at(u64::from(k) * 1000).filter(|_| k % 50 != 0);
+        item.origin =
+            Origin::Raw { attributes: [("site".into(), chance(k, 40).to_string())].into() };
+    }
+    sample
+}
+
+fn assert_answers(vault: &(dyn Vault + 'static), packs: &BTreeMap<PackId, Sample>) {
+    let copies = packs.iter().flat_map(|(&id, it)| it.manifest.items.iter().map(move |i| (i, id)));
+    let mut copies: Vec<(&Item, PackId)> = copies.collect();
+    copies.sort_by_key(|&(item, pack)| (&item.name, pack));
+    let entries = BTreeSet::from_iter(copies.iter().map(|&(item, pack)| (item.name.clone(), pack)));
+    assert!(vault.under("", "").eq(entries.iter().cloned()));
+    for (name, _) in entries.iter().step_by(37) {
+        let packs = entries.iter().filter(|it| it.0 == *name).map(|it| it.1);
+        assert_eq!(vault.find(NameKey::of(name)), Vec::from_iter(packs));
+    }
+    for prefix in ["", "raw/", "raw/1", "raw/3/", "raw/3/17", "s"] {
+        let under = || copies.iter().map(|it| it.0).filter(|it| it.name.starts_with(prefix));
+        let (mut names, mut counted, mut total, mut shares) = (BTreeSet::new(), 0, 0, 0);
+        vault.add_up(prefix, &mut |share| {
+            shares += 1;
+            match share {
+                Share::Copy { name, bytes, .. } => {
+                    (_, total) = (names.insert(name.to_owned()), total + bytes)
+                }
+                Share::Stretch { names, count, bytes, depth } => {
+                    assert!(names.start.starts_with(prefix) && depth == 2);
+                    (counted, total) = (counted + count as usize, total + bytes);
+                }
+            }
+            true
+        });
+        let distinct = BTreeSet::from_iter(under().map(|it| &it.name)).len();
+        assert_eq!(
+            (counted + names.len(), total),
+            (distinct, under().map(|it| it.blob.size).sum())
+        );
+        assert!(shares < 300, "{shares}");
+        for first in ["", "raw/3/1800", "raw/9"] {
+            let seek = |fits: &dyn Fn(&Item) -> bool| {
+                under().find(|it| *it.name >= *first && fits(it)).map(|it| it.name.clone())
+            };
+            for span in [0..1, 1_500_001..1_502_001, 3_000_000..u64::MAX, 9_000_000..9_900_000] {
+                let right = seek(&|it| it.made.is_some_and(|it| span.contains(&it.time())));
+                assert_eq!(vault.seek(prefix, first, Clue::Made(&span)), right);
+            }
+            for site in ["1", "17", "ridge"] {
+                let origin = Origin::Raw { attributes: [("site".into(), site.into())].into() };
+                let right = seek(&|it| it.origin == origin);
+                assert_eq!(vault.seek(prefix, first, Clue::Attribute("site", site)), right);
+            }
+        }
+    }
+}
+
+#[test]
+fn searches_and_totals_are_right_as_packs_come_and_go() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut disk, mut packs) = (Disk::open(dir.path()), BTreeMap::new());
+    // Of a hundred packs, how many are to be there.
+    for (round, share) in (0..).zip([30, 90, 100, 50, 5, 0, 70]) {
+        for seq in 0..PACKS {
+            let is_wanted = chance(round * PACKS + seq, 100) < share;
+            // One in three of those that stay is deleted and stored again within the commit.
+            if (!is_wanted || seq % 3 == 0) && packs.remove(&id(seq)).is_some() {
+                disk.store.apply(deleting(id(seq)));
+            }
+            if is_wanted && !packs.contains_key(&id(seq)) {
+                disk.store.apply(storing(&disk.store, &sample(seq)).unwrap());
+                disk.store.apply(vec![Write::Stow(id(seq))]);
+                packs.insert(id(seq), sample(seq));
+            }
+            if seq % 20 == 19 {
+                disk.commit(Vec::new());
+            }
+        }
+        assert_answers(&disk.store, &packs);
+        assert_eq!(Inspection::open(dir.path()).unwrap().damage, []);
+        if round % 2 == 1 {
+            drop(disk);
+            disk = Disk::open(dir.path());
+            disk.commit(Vec::new());
+            assert!(packs.iter().all(|(&id, pack)| disk.read(id).unwrap() == pack.bytes));
+        }
+    }
+}
