@@ -189,7 +189,11 @@ pub struct Totals {
 pub struct Question<'a> {
     pub name: &'a str,
     pub kind: &'a str,
+    /// Those that its program sees.
     pub inputs: &'a [Hash],
+    /// All by their positions, with `None` for those that it does without.
+    pub given: &'a [Option<Hash>],
+    pub is_accepted: bool,
     /// At full size.
     pub output_bytes: u64,
 }

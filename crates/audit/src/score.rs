@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
+use crate::checks::answers::AnswerCheck;
 use crate::costs::{max_rss_by_role, mean_by_role};
-use crate::evidence::Totals;
+use crate::evidence::{Answer, Totals};
+use crate::findings::Findings;
 use crate::report::{Bound, Cause, LateBlock, Percentiles, PlanTally, RawData, Report, Tally};
 use crate::tasks::{PerTask, Source, Task};
 
@@ -52,6 +54,17 @@ impl Auditor {
         self.count_waits(&mut report, &earliest_ends);
         report.timing = self.timing(&earliest_ends);
         report
+    }
+
+    /// Puts to `answer` the questions that [`Self::finish`] will ask, each after those about its inputs.
+    pub fn ask_ahead(&mut self, answer: Answer) {
+        self.note_rotted_names();
+        let Self { tasks, accepted, disk_losses, .. } = self;
+        let mut answers = AnswerCheck::new(tasks, answer, self.slack);
+        let mut unheeded = Findings::new(self.fleet.clone());
+        tasks.with_all_behind(tasks.with_derived(), |task, inputs| {
+            answers.judge(task, inputs, tasks, disk_losses, accepted, &mut unheeded);
+        });
     }
 
     fn check_the_end(&mut self) {

@@ -248,3 +248,105 @@ fn a_result_overtakes_a_large_item_on_a_real_link() {
     });
     assert_eq!(stored.collect::<Vec<_>>(), ["only"]);
 }
+
+/// Two rovers with two frames each, whose tasks run these scripts from a bundle.
+fn own_programs(scratch: &TempDir, split: &str, join: &str) -> Command {
+    let fleet = "name = 'f'\nnode = [\
+        { name = 'lander', role = 'lander', storage = '9 GB', slots = 1 },\
+        { name = 'rover-{1..2}', role = 'rover', storage = '9 GB', slots = 2 }]\n\
+        kind.drawn.synthetic = true\n\
+        [kind.split]\nbundle = ['./app']\n\
+        command = ['sh', '-e', '{bundle}/app/split', '{inputs}', '{output}']\n\
+        [kind.join]\ncommand = ['./join', '{inputs}']";
+    let plan = "name = 'p'\n\
+        [[tasks]]\nname = 'split/{r}/{i}'\neach = { r = '1..2', i = '9..10' }\nkind = 'split'\n\
+        inputs = ['raw/{r}/{i}.txt']\nruntime = '10s'\ndeadline = '1h'\n\
+        outputs = { upper = { size = '1 kB' }, deep = { size = '1 kB' } }\n\
+        [[tasks]]\nname = 'drawn'\nkind = 'drawn'\ninputs = []\nruntime = '1s'\n\
+        output_size = '1 kB'\ndeadline = '1h'\n\
+        [[tasks]]\nname = 'join'\nkind = 'join'\nruntime = '10s'\noutput_size = '1 kB'\n\
+        inputs = ['split/{1..2}/{9..10}/upper', 'split/1/9/deep//x', 'drawn', 'noise']\n\
+        deadline = '1h'";
+    let scenario = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '5m'\n\
+        time_scale = 20\n\
+        [[produce]]\nnode = 'rover-{r}'\nname = 'raw/{r}/'\neach = { r = '1..2' }\n\
+        files = 'frames/{r}'\nfrom = '0s'\nto = '10s'\n\
+        [[produce]]\nnode = 'lander'\nname = 'noise'\nsize = '1 kB'\nfrom = '0s'\nto = '0s'\n\
+        [[submit]]\nat = '0s'\nnode = 'lander'\nplan = 'plan.toml'";
+    let contacts = "start,end,a,b,rate\n0,300,lander,rover-1,8000000\n\
+        0,300,lander,rover-2,8000000\n0,300,rover-1,rover-2,8000000";
+    let join = &format!("#!/bin/sh\n{join}");
+    let files = [
+        ("fleet.toml", fleet),
+        ("plan.toml", plan),
+        ("scenario.toml", scenario),
+        ("contacts.csv", contacts),
+        ("app/split", split),
+        ("join", join),
+        ("frames/1/9.txt", "frame a"),
+        ("frames/1/10.txt", "frame b"),
+        ("frames/2/9.txt", "frame c"),
+        ("frames/2/10.txt", "frame d"),
+    ];
+    for (name, text) in files {
+        let path = scratch.path().join(name);
+        fs::create_dir_all(path.with_file_name("")).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    run(Path::new("scenario.toml"), scratch)
+}
+
+const SPLIT: &str =
+    "grep -q '^frame' $1; mkdir -p $2/deep; tr a-z A-Z < $1 > $2/upper; cp $1 $2/deep/x";
+
+fn report_of(scratch: &TempDir) -> Value {
+    serde_json::from_slice(&fs::read(scratch.path().join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn own_programs_run_on_own_files_for_their_runtimes_and_are_checked() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let output = own_programs(&scratch, SPLIT, "cat \"$@\"").output().unwrap();
+    assert!(output.status.success(), "{}", printed(&output));
+    let report = report_of(&scratch);
+    assert_eq!([&report["accepted"], &report["answers_recomputed"]], [10, 10], "{report:#}");
+    assert!(report["slot_s"].as_f64().unwrap() >= 50.0, "{report:#}");
+}
+
+#[test]
+fn a_run_whose_tasks_fail_exits_1_with_the_first_log() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let output = own_programs(&scratch, SPLIT, "printf 'no \\033[2Jrocks' >&2; exit 3").output();
+    let (output, report) = (output.unwrap(), report_of(&scratch));
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+    for words in
+        ["audit       clean", "FAILED      1 task", "The first was join", "no \u{fffd}[2Jrocks"]
+    {
+        assert!(printed(&output).contains(words), "{}", printed(&output));
+    }
+    assert_eq!(report["accepted"], 9, "{report:#}");
+}
+
+#[test]
+fn a_real_result_that_its_inputs_do_not_give_fails_the_audit() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let output = own_programs(&scratch, SPLIT, "date +%s%N").output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+    assert!(printed(&output).contains("join was accepted as"), "{}", printed(&output));
+}
+
+#[test]
+fn programs_and_files_that_cannot_be_played_are_refused() {
+    let refused = |change: fn(&Path, &mut Command), cause: &str| {
+        let scratch = tempdir().unwrap();
+        let mut command = own_programs(&scratch, SPLIT, "");
+        change(scratch.path(), &mut command);
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{}", printed(&output));
+        assert!(printed(&output).contains(cause), "{}", printed(&output));
+    };
+    refused(|_, run| _ = run.args(["--data-scale", "1000"]), "set data_scale = 1,");
+    refused(|dir, _| fs::remove_file(dir.join("join")).unwrap(), "no node can run kind join");
+    refused(|dir, _| fs::remove_dir_all(dir.join("app")).unwrap(), "the bundle of kind split");
+    refused(|dir, _| fs::remove_dir_all(dir.join("frames/2")).unwrap(), "scenario.toml:9");
+}

@@ -153,7 +153,7 @@ impl Depot {
         if self.0.join(PARTS).exists() { remove_folder(&self.0.join(DRAFT)) } else { Ok(()) }
     }
 
-    fn unpack(&self, bundle: &str) -> io::Result<()> {
+    pub fn unpack(&self, bundle: &str) -> io::Result<()> {
         self.remove_draft()?;
         self.unpack_by_draft(bundle).inspect_err(|_| _ = self.remove_draft())
     }

@@ -97,6 +97,11 @@ impl Setup {
             || read_latest(&self.settings).is_none()
     }
 
+    /// Why this node cannot run the kind, if it cannot.
+    pub fn lack(&self, kind: &str) -> Option<String> {
+        self.programs.lack(kind, &self.programs.identities(kind))
+    }
+
     pub(crate) fn kinds(&self) -> Kinds {
         Kinds { fleet: self.fleet.clone(), programs: self.programs.clone() }
     }

@@ -15,6 +15,14 @@ pub enum Error {
     Store(#[from] corvid_store::Error),
     #[error(transparent)]
     Settings(#[from] corvid_daemon::settings::SettingsError),
+    #[error(transparent)]
+    Deploy(#[from] corvid_deploy::Error),
+    #[error(transparent)]
+    Setup(#[from] corvid_daemon::Error),
+    #[error(transparent)]
+    Runner(#[from] corvid_runner::Error),
+    #[error("{0}")]
+    Unplayable(String),
     #[error("cannot set up the links: {0}")]
     Links(io::Error),
     #[error("{node}: {cause}")]

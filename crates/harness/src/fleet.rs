@@ -103,7 +103,7 @@ impl LocalFleet {
 
         let world = dir.join(WORLD);
         let Options { seed, runtime_noise, bias, time_scale, data_scale, .. } = options;
-        World { seed, runtime_noise, bias, wrong: Vec::new() }.write(&world).at(&world)?;
+        World { seed, runtime_noise, bias, ..World::default() }.write(&world).at(&world)?;
 
         let contacts = match &options.links {
             Links::Direct => None,

@@ -24,6 +24,7 @@ mod fleet;
 mod machine;
 mod node;
 mod process;
+mod programs;
 pub mod rehearsal;
 mod setup;
 mod starvation;

@@ -23,7 +23,7 @@ use crate::fleet::{Links, Options};
 // In the fleet's folder.
 pub const NODES: &str = "nodes";
 pub const WORLD: &str = "world";
-const KEYS: &str = "keys.toml";
+pub const KEYS: &str = "keys.toml";
 pub const FORECAST: &str = "forecast.csv";
 
 // In a node's folder.
@@ -49,6 +49,8 @@ pub fn lay_out(
     // Keys take several fsyncs each, so they are made before the mission's start is set.
     let authority = Authority::generate()?;
     fleet.nodes.par_iter().zip(&dirs).try_for_each(|(node, dir)| {
+        // A folder that `init` has made keeps its keys, and gets other settings.
+        _ = fs::remove_file(dir.join(FILE_NAME));
         equip(&authority, dir, &Settings::new(&node.name, Timestamp::UNIX_EPOCH)).map(drop)
     })?;
     let forecast = write_forecast(dir, fleet, &options.forecast)?;
@@ -62,7 +64,9 @@ pub fn lay_out(
     let clock = MissionClock::starting_at(Timestamp::now() + lead, options.time_scale);
     for (index, (node, dir)) in fleet.nodes.iter().zip(&dirs).enumerate() {
         let mut settings = Settings::new(&node.name, clock.epoch);
-        settings.fleet = path::absolute(fleet_path).at(fleet_path)?;
+        if !dir.join(&settings.fleet).exists() {
+            settings.fleet = path::absolute(fleet_path).at(fleet_path)?;
+        }
         settings.radios.extend(radio.map(|radio| radio.to_string()));
         settings.mail.keys = keys.clone();
         settings.listen = addresses.get(index).copied();

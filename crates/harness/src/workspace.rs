@@ -6,9 +6,11 @@ use std::path::{self, Path};
 
 use crate::disk;
 use crate::error::{At, Error, Result};
-use crate::setup::{FORECAST, NODES, WORLD};
+use crate::programs::DEPLOYMENT;
+use crate::setup::{FORECAST, KEYS, NODES, WORLD};
 
 const MARKER: &str = ".corvid-rehearsal";
+const FOLDERS: [&str; 3] = [NODES, WORLD, DEPLOYMENT];
 
 /// Keeps other rehearsals out of the folder for as long as it lives.
 #[derive(Debug)]
@@ -31,7 +33,7 @@ impl Workspace {
         };
         for entry in entries {
             let name = entry.file_name();
-            let ours = [MARKER, NODES, WORLD, FORECAST].iter().any(|own| name == *own);
+            let ours = [MARKER, FORECAST, KEYS].iter().chain(&FOLDERS).any(|own| name == *own);
             if !(marker.exists() && (ours || reports.contains(&entry.path()))) {
                 return refuse(format!("it holds {}; name a new or empty folder", name.display()));
             }
@@ -43,8 +45,7 @@ impl Workspace {
             Err(TryLockError::WouldBlock) => return refuse("another rehearsal is using it".into()),
             Err(TryLockError::Error(cause)) => return Err(cause).at(&marker),
         }
-        disk::remove(&dir.join(NODES))?;
-        disk::remove(&dir.join(WORLD))?;
+        FOLDERS.iter().try_for_each(|folder| disk::remove(&dir.join(folder)))?;
         Ok(Self { _lock: lock })
     }
 }

@@ -152,12 +152,12 @@ impl AnswerCheck {
         &self,
         task: Task,
         tasks: &Tasks,
-        inputs: &[Option<Hash>],
+        given: &[Option<Hash>],
         accepted: Option<Hash>,
     ) -> Option<Hash> {
         let (block, empty) = (tasks.block(task), Blob::empty_result().hash);
         let Some(inputs) =
-            &gates::shown(&tasks.plans[task.plan].plan, task.index, inputs, self.is_simulated)
+            &gates::shown(&tasks.plans[task.plan].plan, task.index, given, self.is_simulated)
         else {
             return Some(empty);
         };
@@ -168,7 +168,8 @@ impl AnswerCheck {
             return None;
         }
         let (name, kind, output_bytes) = (&tasks.name(task), &block.kind, block.output_bytes);
-        (self.answer)(Question { name, kind, inputs, output_bytes })
+        let is_accepted = accepted.is_some();
+        (self.answer)(Question { name, kind, inputs, given, is_accepted, output_bytes })
     }
 
     /// Whether a seal can have had the task skipped. Ask once it has been judged.

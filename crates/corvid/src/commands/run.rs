@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::builder::PossibleValuesParser;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
-use corvid_harness::rehearsal::{self, Progress, rehearse};
+use corvid_harness::rehearsal::{self, Progress, Rehearsal};
 use corvid_harness::{Workspace, hours_and_minutes};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -58,16 +58,18 @@ pub struct Reports {
 pub fn run(args: Args) -> Outcome {
     let scenario = read_scenario(&args).or_bad_input()?;
     let reports = args.reports.check(&args.dir).or_bad_input()?;
+    Rehearsal::check(&scenario, &args.dir).or_bad_input()?;
     let _workspace = Workspace::claim(&args.dir, &reports).or_bad_input()?;
-    for warning in &scenario.warnings {
+    let (nodes, duration) = (scenario.fleet.nodes.len(), scenario.duration);
+    let real_s = duration as f64 / 1e3 / scenario.time_scale;
+    let rehearsal = Rehearsal::prepare(scenario, &args.dir).or_bad_input()?;
+    for warning in rehearsal.warnings() {
         note!("warning: {warning}");
     }
-    let (nodes, real_s) =
-        (scenario.fleet.nodes.len(), scenario.duration as f64 / 1e3 / scenario.time_scale);
     note!("Playing {} on {nodes} processes, for {real_s:.0} s", args.scenario.display());
 
-    let show = progress(scenario.duration)?;
-    let rehearsal = rehearse(scenario, &args.dir, env::current_exe()?, Some(args.policy), show);
+    let (program, show) = (env::current_exe()?, progress(duration)?);
+    let rehearsal = rehearsal.play(program, Some(args.policy), show, |news| note!("{news}"));
     let Some(outcome) = unless_interrupted(rehearsal)?.transpose()? else {
         note!("Interrupted. Every node has been stopped, and no report was written.");
         return Ok(Exit::Interrupted);
@@ -96,7 +98,7 @@ impl Reports {
             let page = corvid_console::standalone(&title, outcome, &outcome.chronicle)?;
             fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
         }
-        Ok(if outcome.is_clean() { Exit::Done } else { Exit::Failed })
+        Ok(if outcome.is_well() { Exit::Done } else { Exit::Failed })
     }
 }
 

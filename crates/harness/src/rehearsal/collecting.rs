@@ -25,6 +25,7 @@ use super::part::{Run, refuse};
 use super::serving::{Listing, Remote};
 use super::testimony::{self, Source};
 use crate::error::{At, Error, Result};
+use crate::programs::Programs;
 
 const COPY_PERIOD: Duration = Duration::from_millis(250);
 const SOUNDING_PERIOD: Duration = Duration::from_millis(100);
@@ -80,7 +81,7 @@ impl Collector {
             ended.expect("a copy neither panics nor is cancelled")?;
         }
         tell("Auditing");
-        block_in_place(|| this.merge())
+        this.merge(tell).await
     }
 
     fn dir_of(&self, host: &str) -> PathBuf {
@@ -91,7 +92,7 @@ impl Collector {
         (self.anchor.0 + self.anchor.1.elapsed()).as_nanosecond() as i64
     }
 
-    fn merge(&self) -> Result<Outcome> {
+    async fn merge(&self, tell: fn(&str)) -> Result<Outcome> {
         let Some(run) = self.run.lock().clone() else {
             return Err(Error::Links(io::Error::other("no machine has answered")));
         };
@@ -108,7 +109,10 @@ impl Collector {
             Ok(Source { host: Some(host.into()), nodes, starts: starts.collect::<Result<_>>()? })
         };
         let sources = self.hosts.machines().into_iter().map(source).collect::<Result<_>>()?;
-        let mut outcome = testimony::audit(&scenario, sources)?;
+        let scratch = tempfile::tempdir_in(&self.dir).at(&self.dir)?;
+        let programs = block_in_place(|| Programs::deploy(&scenario, scratch.path()))?;
+        let programs = programs.as_ref().map(|programs| (programs, scratch.path()));
+        let mut outcome = testimony::audit(&scenario, sources, programs, tell).await?;
         outcome.rehearsal.real_s = (self.now_ns() - epoch_ns) as f64 / 1e9;
         Ok(outcome)
     }

@@ -16,6 +16,7 @@ use rayon::prelude::*;
 
 use super::agreement::Disagreement;
 use super::clocks::TrueTime;
+use super::failing::Logged;
 use super::notes::{Folder, Gauges, Note, Sighting, read_log};
 use crate::clock::Scale;
 use crate::error::{At, Result};
@@ -64,6 +65,9 @@ pub struct Deposition {
     pub put_lags: Vec<Millis>,
     pub snapshot_lags: Vec<Millis>,
     pub mishaps: Vec<String>,
+    pub failures: Vec<Logged>,
+    /// What each run of a real program took, as a multiple of its task's runtime.
+    pub own_shares: Vec<f32>,
     pub gauges: Gauges,
     /// From the start's first sign of life to its last.
     pub span_ns: Range<i64>,
@@ -116,8 +120,9 @@ impl Deposition {
             own.evidence.extend(evidence);
             own.timelines.push((node, timeline));
         }
-        let end_ns = own.span_ns.end;
-        own.evidence.extend(runs?.into_iter().map(|run| reader.ran(run, &deaths, end_ns)));
+        let (end_ns, runs) = (own.span_ns.end, runs?);
+        own.own_shares.extend(runs.iter().filter_map(|run| run.end?.own_share));
+        own.evidence.extend(runs.into_iter().map(|run| reader.ran(run, &deaths, end_ns)));
         Ok(Some(own))
     }
 
@@ -158,6 +163,7 @@ impl Deposition {
                 Note::Put(_, lag) => self.put_lags.extend(lag),
                 Note::SnapshotLag(lag) => self.snapshot_lags.push(lag),
                 Note::Mishap(what) => self.mishaps.push(what),
+                Note::Failures(logged) => self.failures.push(logged),
                 Note::Gauges(gauges) => {
                     self.span_ns.end = reader.ns(gauges.host_ns);
                     self.gauges = gauges;

@@ -57,8 +57,8 @@ fn cues(faults: &[Fault], node: NodeId) -> Vec<Cue> {
     cues
 }
 
-/// Tells the synthetic program, and not the nodes, when to give wrong bytes.
-pub fn spoil_results(stage: &Stage) -> Result<()> {
+/// Tells the runs, and not the nodes, how long to take and when to give wrong bytes.
+pub fn write_world(stage: &Stage) -> Result<()> {
     let spell = |fault: &Fault| {
         let FaultKind::WrongResults { share, lasting } = fault.kind else { return None };
         let [from_ns, to_ns] = [fault.at, fault.at + lasting].map(|at| stage.clock.host_ns_at(at));
@@ -70,7 +70,7 @@ pub fn spoil_results(stage: &Stage) -> Result<()> {
     let own = stage.scenario.faults.iter().filter(|fault| stage.is_here(fault.node));
     let wrong = own.filter_map(spell).collect();
     let (seed, runtime_noise) = (stage.scenario.seed, stage.scenario.runtime_noise);
-    World { seed, runtime_noise, bias: stage.scenario.bias, wrong }
+    World { seed, runtime_noise, bias: stage.scenario.bias, wrong, paces_programs: true }
         .write(stage.fleet.world())
         .at(stage.fleet.world())
 }

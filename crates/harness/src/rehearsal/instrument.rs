@@ -1,5 +1,6 @@
 //! Puts one node's raw data as it appears.
 
+use std::fs;
 use std::sync::Arc;
 
 use corvid_api::{Bytes, Code, NewDataset, Problem, PutOutcome, limits};
@@ -10,7 +11,7 @@ use corvid_kinds::synthetic::{raw_item, stored_size};
 
 use super::notes::Note;
 use super::stage::Stage;
-use crate::error::Result;
+use crate::error::{At, Result};
 
 /// Leaves room for the names within a batch's limit.
 const BATCH_ITEMS: usize = 1_000;
@@ -32,7 +33,8 @@ pub async fn play(stage: Arc<Stage>, node: NodeId) -> Result<()> {
             bytes += size(&item);
             batch.push(item);
         }
-        let datasets: Vec<_> = batch.iter().map(|item| dataset(item, size(item))).collect();
+        let datasets = batch.iter().map(|item| dataset(&stage, item, size(item)));
+        let datasets = datasets.collect::<Result<Vec<_>>>()?;
         let verdicts = put(&stage, node, &datasets).await;
         for ((item, (_, bytes)), verdict) in batch.into_iter().zip(&datasets).zip(verdicts) {
             note(&stage, item, bytes, verdict);
@@ -41,9 +43,13 @@ pub async fn play(stage: Arc<Stage>, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-fn dataset(item: &RawItem, size: u64) -> (NewDataset, Bytes) {
+fn dataset(stage: &Stage, item: &RawItem, size: u64) -> Result<(NewDataset, Bytes)> {
     let new = NewDataset { priority: Some(item.priority), ..NewDataset::named(&item.name) };
-    (new, raw_item(&item.name, size).into())
+    let bytes = match stage.scenario.production.file(&item.name) {
+        Some(path) => fs::read(path).at(path)?,
+        None => raw_item(&item.name, size),
+    };
+    Ok((new, bytes.into()))
 }
 
 /// Why each dataset was refused, if it was.

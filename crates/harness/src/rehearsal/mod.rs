@@ -4,7 +4,7 @@
 //! All but the faults reach it through its public API alone. They write down what they saw, and
 //! afterwards the audit gets that together with the logs and the disks, in true time.
 //!
-//! [`rehearse`] does both on one machine. On several, each plays its [`Part`] in the same way, and
+//! A [`Rehearsal`] does both on one machine. On several, each plays its [`Part`] in the same way, and
 //! a [`Collector`] gathers what they wrote.
 
 mod agreement;
@@ -12,19 +12,21 @@ mod clocks;
 mod collecting;
 mod deposition;
 mod disk_probe;
+mod failing;
 mod faults;
 mod gauges;
 mod instrument;
 mod notes;
 mod part;
 mod planner;
+mod rerunning;
 mod results;
 mod serving;
 mod stage;
 mod testimony;
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, panic};
@@ -35,18 +37,23 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::time::Millis;
 use corvid_daemon::clock::host_ns;
 use corvid_formats::Scenario;
+use corvid_formats::scenario::Ask;
+use corvid_formats::values::show_size;
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::task::{JoinSet, block_in_place};
 
 pub use self::collecting::Collector;
+pub use self::failing::{FailedRun, FailedTasks};
 use self::notes::{Done, Folder, Note};
 pub use self::part::Part;
+pub use self::rerunning::Reruns;
 use self::stage::Stage;
 use self::testimony::Source;
-use crate::error::Result;
+use crate::error::{At, Error, Result};
 use crate::fleet::{Links, LocalFleet, Options};
 use crate::node::LocalNode;
+use crate::programs::Programs;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 const LAST_CALL: Duration = Duration::from_secs(10);
@@ -90,9 +97,32 @@ pub struct Conduct {
     /// Nodes that ended by themselves, and requests that were refused.
     pub mishaps: Vec<String>,
     pub late_windows: Vec<LateWindow>,
+    pub failed_tasks: FailedTasks,
+    /// `None` if all tasks are synthetic.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub programs: Option<RealPrograms>,
     /// Empty for a run on one machine.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub machines: Vec<MachineConduct>,
+}
+
+/// The crate's README gives each field's meaning.
+#[derive(Clone, Debug, Serialize)]
+pub struct RealPrograms {
+    pub runs: usize,
+    pub overran: usize,
+    pub own_share_p50: f32,
+    pub own_share_p99: f32,
+    pub reruns: Reruns,
+}
+
+impl RealPrograms {
+    fn new(mut shares: Vec<f32>, reruns: Reruns) -> Self {
+        shares.sort_by(f32::total_cmp);
+        let (runs, overran) = (shares.len(), shares.iter().filter(|&&share| share > 1.0).count());
+        let at = |percent: usize| shares.get(runs * percent / 100).copied().unwrap_or(0.0);
+        Self { runs, overran, own_share_p50: at(50), own_share_p99: at(99), reruns }
+    }
 }
 
 /// How one of several machines played its part. Its clock's figures are in real time.
@@ -114,9 +144,13 @@ pub struct MachineConduct {
 }
 
 impl Outcome {
-    /// An audit that lacks some of a machine's evidence proves nothing.
-    pub fn is_clean(&self) -> bool {
-        self.report.is_clean() && self.rehearsal.machines.iter().all(|machine| machine.complete)
+    /// The audit is clean, and no task has failed. One that lacks some of its evidence proves nothing.
+    pub fn is_well(&self) -> bool {
+        let Conduct { machines, failed_tasks, programs, .. } = &self.rehearsal;
+        self.report.is_clean()
+            && machines.iter().all(|machine| machine.complete)
+            && failed_tasks.without_result == 0
+            && programs.iter().all(|it| it.reruns.failed == 0)
     }
 }
 
@@ -139,27 +173,77 @@ pub struct LateWindow {
     pub excused: bool,
 }
 
-/// Plays the scenario with the nodes' files in `dir`. Dropping the future kills every node.
-///
-/// It needs tokio's multi-threaded runtime.
-pub async fn rehearse(
+/// A scenario whose programs are ready in a folder.
+pub struct Rehearsal<'a> {
     scenario: Scenario,
-    dir: &Path,
-    program: PathBuf,
-    policy: Option<String>,
-    show: impl FnMut(Progress),
-) -> Result<Outcome> {
-    let (began, options) = (Instant::now(), options(&scenario, program, policy));
-    let fleet = block_in_place(|| LocalFleet::lay_out(dir, &scenario.fleet_path, options))?;
-    let folder = Folder(dir.into());
-    let stage = Arc::new(Stage::new(scenario, fleet, &folder, HashMap::new(), Done::default())?);
-    play(&stage, show).await?;
+    dir: &'a Path,
+    programs: Option<Programs>,
+}
 
-    let nodes = stage.scenario.fleet.ids().collect();
-    let source = Source { host: None, nodes, starts: vec![(folder, None)] };
-    let mut outcome = block_in_place(|| testimony::audit(&stage.scenario, vec![source]))?;
-    outcome.rehearsal.real_s = began.elapsed().as_secs_f64();
-    Ok(outcome)
+impl<'a> Rehearsal<'a> {
+    /// Refuses files that cannot be played at the scenario's scale, or on the disk of `dir`.
+    pub fn check(scenario: &Scenario, dir: &Path) -> Result<()> {
+        let Scenario { fleet, production, data_scale, duration, requests, .. } = scenario;
+        production.check_data_scale(*data_scale).map_err(Error::Unplayable)?;
+        if !production.has_files()
+            || requests.iter().any(|it| matches!(it.ask, Ask::Release { .. }))
+        {
+            return Ok(());
+        }
+        let items = fleet.ids().flat_map(|node| production.items(node));
+        let sizes = items.filter(|it| it.at < *duration).map(|it| (it.name, it.size));
+        let raw = HashMap::<_, _>::from_iter(sizes).into_values().fold(0, u64::saturating_add);
+        let storage = fleet.nodes.iter().map(|it| it.storage_bytes).fold(0, u64::saturating_add);
+        let needed = raw.saturating_mul(2).min(storage) / data_scale;
+        let dir = path::absolute(dir).at(dir)?;
+        let disk = dir.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+        let all = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
+        if needed > all {
+            return Err(Error::Unplayable(format!(
+                "two copies of the raw data take {}, and the disk of {} holds {}; give smaller \
+                 files with a `scale`, or play it across machines",
+                show_size(needed),
+                dir.display(),
+                show_size(all)
+            )));
+        }
+        Ok(())
+    }
+
+    /// `dir` is a claimed [`Workspace`](crate::Workspace).
+    pub fn prepare(scenario: Scenario, dir: &'a Path) -> Result<Self> {
+        let programs = Programs::deploy(&scenario, dir)?;
+        programs.iter().try_for_each(|it| it.hand_out(&scenario, dir))?;
+        Ok(Self { scenario, dir, programs })
+    }
+
+    pub fn warnings(&self) -> impl Iterator<Item = &String> {
+        self.scenario.warnings.iter().chain(self.programs.iter().flat_map(|it| &it.warnings))
+    }
+
+    /// Plays and audits it. Dropping the future kills every node. It needs tokio's multi-threaded runtime.
+    pub async fn play(
+        self,
+        program: PathBuf,
+        policy: Option<String>,
+        show: impl FnMut(Progress),
+        tell: fn(&str),
+    ) -> Result<Outcome> {
+        let Self { scenario, dir, programs } = self;
+        let (began, options) = (Instant::now(), options(&scenario, program, policy));
+        let fleet = block_in_place(|| LocalFleet::lay_out(dir, &scenario.fleet_path, options))?;
+        let folder = Folder(dir.into());
+        let stage = Stage::new(scenario, fleet, &folder, HashMap::new(), Done::default())?;
+        let stage = Arc::new(stage);
+        play(&stage, show).await?;
+
+        let (nodes, world) = (stage.scenario.fleet.ids().collect(), folder.world());
+        let source = Source { host: None, nodes, starts: vec![(folder, None)] };
+        let programs = programs.as_ref().map(|programs| (programs, &*world));
+        let mut outcome = testimony::audit(&stage.scenario, vec![source], programs, tell).await?;
+        outcome.rehearsal.real_s = began.elapsed().as_secs_f64();
+        Ok(outcome)
+    }
 }
 
 fn options(scenario: &Scenario, program: PathBuf, policy: Option<String>) -> Options {
@@ -180,7 +264,7 @@ fn options(scenario: &Scenario, program: PathBuf, policy: Option<String>) -> Opt
 /// evidence in its files.
 async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> {
     let _curtain = Curtain(stage);
-    faults::spoil_results(stage)?;
+    faults::write_world(stage)?;
     // After a power cut, each node's disk is read before it starts.
     if stage.done.starts == 0 {
         block_in_place(|| stage.fleet.spawn_all())?;
@@ -232,6 +316,9 @@ fn end(stage: &Stage) -> Result<()> {
     let end_ns = host_ns();
     gauges::read(stage);
     stage.fleet.nodes().par_iter().try_for_each(|node| {
+        if let Some(logged) = failing::read(stage, node)? {
+            stage.note(Note::Failures(logged));
+        }
         node.intact_packs().map(|packs| stage.saw(end_ns, node.id(), Evidence::Inspected(packs)))
     })?;
     stage.note(Note::Ended);
@@ -282,6 +369,45 @@ impl fmt::Display for Outcome {
         for mishap in &rehearsal.mishaps {
             writeln!(f, "mishap      {mishap}")?;
         }
-        report.fmt(f)
+        if let Some(RealPrograms { runs, overran, own_share_p50, own_share_p99, .. }) =
+            rehearsal.programs
+        {
+            let median = 100.0 * own_share_p50;
+            writeln!(
+                f,
+                "programs    {runs} runs took {median:.0}% of their runtime in the median, \
+                 and {overran} took longer than it"
+            )?;
+            if own_share_p99 > 1.0 && rehearsal.time_scale > 1.0 {
+                let fitting = (rehearsal.time_scale / f64::from(own_share_p99)).floor().max(1.0);
+                writeln!(f, "TOO FAST    programs could not keep up; give --time-scale {fitting}")?;
+            }
+            let checked = report.answers_recomputed;
+            writeln!(f, "results     {checked} were checked by running their tasks again")?;
+        }
+        report.fmt(f)?;
+        let FailedTasks { without_result, with_result, first } = &rehearsal.failed_tasks;
+        if *with_result > 0 {
+            write!(f, "\nfailed      {with_result} tasks had a failed run, and then a result")?;
+        }
+        if *without_result > 0 {
+            write!(f, "\nFAILED      {without_result} tasks had a failed run, and no result")?;
+        }
+        if let Some(FailedRun { task, node, log }) = first {
+            indented(f, &format!("The first was {task}, on {node}: {log}"))?;
+        }
+        if let Some(Reruns { failed, first_failure: Some(first) }) =
+            rehearsal.programs.as_ref().map(|it| &it.reruns)
+        {
+            write!(f, "\nUNCHECKED   {failed} accepted tasks failed when they were run again")?;
+            indented(f, first)?;
+        }
+        Ok(())
     }
+}
+
+/// A program's log stays text, whatever a terminal would make of it.
+fn indented(f: &mut fmt::Formatter<'_>, log: &str) -> fmt::Result {
+    let is_unsafe = |it: char| it.is_control() && it != '\t';
+    log.lines().try_for_each(|line| write!(f, "\n  {}", line.replace(is_unsafe, "\u{fffd}")))
 }

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::agreement::Disagreement;
+use super::failing::Logged;
 use crate::error::{At, Result};
 use crate::setup::{EVENTS, WORLD};
 
@@ -118,6 +119,8 @@ pub enum Note {
     Played(NodeId),
     SnapshotLag(Millis),
     Mishap(String),
+    /// The logs of failed runs that a disk had at the end.
+    Failures(Logged),
     Gauges(Gauges),
     /// Every node is dead, and its disk has been read.
     Ended,

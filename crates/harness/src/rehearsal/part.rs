@@ -95,6 +95,7 @@ impl Part {
         let first = &settings[0];
         let (time_scale, data_scale) = (first.time_scale(), first.data_scale());
         (scenario.time_scale, scenario.data_scale) = (time_scale, data_scale);
+        scenario.production.check_data_scale(data_scale).map_err(Error::Unplayable)?;
         let digest = Run::digest(&scenario, &share.hosts);
         let run = Run { epoch: first.mission_epoch, time_scale, data_scale, digest };
         let unfit = |settings: &Settings, cause: String| {

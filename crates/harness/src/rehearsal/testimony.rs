@@ -1,25 +1,32 @@
 //! Merges what every machine wrote down, and hands it to the audit in true order.
 
+use std::collections::HashMap;
 use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
 
 use corvid_audit::Auditor;
 use corvid_audit::costs::Cost;
-use corvid_audit::evidence::{AGREEMENT_TIME, Answer, Evidence, Totals};
+use corvid_audit::evidence::{AGREEMENT_TIME, Evidence, Question, Totals};
 use corvid_audit::report::Percentiles;
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{Hash, NodeId};
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
 use corvid_formats::scenario::FaultKind;
 use corvid_kinds::synthetic::{answer_hash, stored_size};
 use rayon::prelude::*;
+use tokio::task::block_in_place;
 
 use super::agreement::{Disagreement, Windows, excuses, longest_stall, stalled};
 use super::clocks::TrueTime;
 use super::deposition::{Dated, Deposition, Manifests, Timeline};
+use super::failing::FailedTasks;
 use super::notes::Folder;
-use super::{Conduct, LateWindow, MachineConduct, Outcome};
+use super::rerunning::{self, Asked, Key};
+use super::{Conduct, LateWindow, MachineConduct, Outcome, RealPrograms};
 use crate::clock::Scale;
-use crate::error::Result;
+use crate::error::{At, Result};
+use crate::programs::Programs;
 
 /// How far apart two processes' readings of one moment can be on one machine.
 const TIMESTAMP_ERROR_NS: i64 = 2_000_000;
@@ -33,8 +40,59 @@ pub struct Source {
     pub starts: Vec<(Folder, Option<TrueTime>)>,
 }
 
-/// Leaves `real_s` to the caller.
-pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
+/// The right answers of real programs, once they are known.
+type Rerun = Arc<OnceLock<HashMap<Key, Hash>>>;
+
+/// Real programs come with a folder in which to run them again. Leaves `real_s` to the caller.
+pub async fn audit(
+    scenario: &Scenario,
+    sources: Vec<Source>,
+    programs: Option<(&Programs, &Path)>,
+    tell: fn(&str),
+) -> Result<Outcome> {
+    let rerun = Rerun::default();
+    let (mut auditor, machines, mut rehearsal) =
+        block_in_place(|| hear(scenario, sources, &rerun))?;
+    if let Some((programs, dir)) = programs {
+        let ((questions, asked), synthetic) = (mpsc::channel(), synthetic_answers(scenario));
+        auditor.ask_ahead(Box::new(move |question| {
+            if question.is_accepted {
+                _ = questions.send(Asked::from(question));
+            }
+            synthetic(question)
+        }));
+        tell("Running each accepted task's program again, to check its result");
+        let scratch = tempfile::tempdir_in(dir).at(dir)?;
+        let asked = asked.try_iter().collect();
+        let (answers, reruns) =
+            rerunning::answers(scenario, programs, asked, scratch.path()).await?;
+        rerun.get_or_init(|| answers);
+        let starts = machines.iter().flat_map(|machine| &machine.starts);
+        let shares = starts.flat_map(|start| &start.own_shares).copied().collect();
+        rehearsal.programs = Some(RealPrograms::new(shares, reruns));
+    }
+    let chronicle = auditor.chronicle(scenario, scenario.data_scale);
+    let report = auditor.finish(totals(scenario, &machines));
+    let windows = Windows::of(scenario);
+    let rehearsal = Conduct {
+        agreement_windows: windows.all,
+        agreement_stride: windows.stride,
+        skipped_windows: windows.chosen().saturating_sub(report.contacts_checked as usize),
+        ..rehearsal
+    };
+    Ok(Outcome { report, rehearsal, chronicle })
+}
+
+fn hear(
+    scenario: &Scenario,
+    sources: Vec<Source>,
+    rerun: &Rerun,
+) -> Result<(Auditor, Vec<Machine>, Conduct)> {
+    let (synthetic, rerun) = (synthetic_answers(scenario), rerun.clone());
+    let answer = Box::new(move |question: Question<'_>| {
+        let Question { name, inputs, .. } = question;
+        synthetic(question).or_else(|| rerun.get()?.get(&(name.into(), inputs.into())).copied())
+    });
     let (scale, manifests) = (Scale(scenario.time_scale), Manifests::default());
     let errors = sources.iter().flat_map(|it| &it.starts).filter_map(|(_, time)| time.as_ref());
     let error_ns = errors.map(|time| time.error_ns).max().unwrap_or(0);
@@ -42,10 +100,7 @@ pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
     let read = |source| Machine::read(scenario, source, &manifests);
     let (machines, mut auditor) = rayon::join(
         || sources.into_par_iter().map(read).collect::<Result<Vec<_>>>(),
-        || {
-            Auditor::new(scenario, right_answers(scenario), slack)
-                .with_data_scale(scenario.data_scale)
-        },
+        || Auditor::new(scenario, answer, slack).with_data_scale(scenario.data_scale),
     );
     let mut machines = machines?;
 
@@ -66,22 +121,17 @@ pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
         evidence.push(Dated { at_ns, node, evidence: Evidence::Contact(contact.into()) });
     }
 
+    let starts = machines.iter().flat_map(|machine| &machine.starts);
+    let logs = Vec::from_iter(starts.flat_map(|start| &start.failures));
+    let failed_tasks = FailedTasks::of(scenario, &logs, evidence.iter().map(|it| &it.evidence));
+
     // Stable, because a log's entries can share a stamp.
     evidence.par_sort_by_key(|dated| dated.at_ns);
     for Dated { at_ns, node, evidence } in evidence {
         auditor.observe(scale.mission(at_ns), node, evidence);
     }
-    let chronicle = auditor.chronicle(scenario, scenario.data_scale);
-    let report = auditor.finish(totals(scenario, &machines));
-    let windows = Windows::of(scenario);
-    let rehearsal = Conduct {
-        agreement_windows: windows.all,
-        agreement_stride: windows.stride,
-        skipped_windows: windows.chosen().saturating_sub(report.contacts_checked as usize),
-        late_windows,
-        ..conduct(scenario, &machines)
-    };
-    Ok(Outcome { report, rehearsal, chronicle })
+    let conduct = Conduct { late_windows, failed_tasks, ..conduct(scenario, &machines) };
+    Ok((auditor, machines, conduct))
 }
 
 struct Machine {
@@ -200,14 +250,14 @@ fn totals(scenario: &Scenario, machines: &[Machine]) -> Totals {
     totals
 }
 
-fn right_answers(scenario: &Scenario) -> Answer {
+fn synthetic_answers(scenario: &Scenario) -> impl Fn(Question<'_>) -> Option<Hash> + use<> {
     let (fleet, data_scale) = (scenario.fleet.clone(), scenario.data_scale);
     let bias = scenario.bias;
-    Box::new(move |task| {
+    move |task| {
         let synthetic = fleet.kinds.get(task.kind)?.command.is_none();
         let size = stored_size(bias.output_bytes(task.output_bytes), data_scale);
         synthetic.then(|| answer_hash(task.name, task.inputs, size))
-    })
+    }
 }
 
 /// Says where a late window's time went, as far as that was measured. Nothing that a node says of

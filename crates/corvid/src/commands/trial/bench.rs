@@ -8,10 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
 use corvid_core::fleet::{Device, Fleet};
-use corvid_core::ids::{JobId, PackId, PlanId, RunId, StartId, TaskId};
 use corvid_core::io::Job;
-use corvid_core::ledger::estimates::Estimate;
-use corvid_core::pack::{Blob, Extent};
+use corvid_core::pack::Blob;
 use corvid_core::plan::Plan;
 use corvid_formats::Source;
 use corvid_runner::{Bundle, Content, Input, Installed, Outcome, Runner, Settings};
@@ -78,7 +76,8 @@ impl<'a> Bench<'a> {
         task: u32,
         inputs: BTreeMap<u32, Stored>,
     ) -> anyhow::Result<Run> {
-        let job = job(plan, task, &self.fleet, &inputs);
+        let blobs = inputs.iter().map(|(&position, it)| (position, it.0)).collect();
+        let job = corvid_runner::trial_job(plan, task, &self.fleet, &blobs);
         self.prepare(&job.kind)?;
         let host = plan.block(task).demand(&self.fleet).hosts().next();
         let devices = host.map(|it| self.fleet.node(it).devices.clone()).unwrap_or_default();
@@ -151,40 +150,4 @@ impl<'a> Bench<'a> {
 pub fn holds((blob, archive): &Stored, path: &str) -> anyhow::Result<bool> {
     let archive = BufReader::new(File::open(archive)?);
     Ok(blob.tree && corvid_tree::cut(archive, Path::new(path), io::sink())?.is_some())
-}
-
-/// With the memory that the first node which may run the task would give it.
-fn job(plan: &Plan, task: u32, fleet: &Fleet, inputs: &BTreeMap<u32, Stored>) -> Job {
-    let (block, start) = (plan.block(task), StartId::default());
-    let (mut paths, demand) = (plan.files(task), block.demand(fleet));
-    let (mut extents, mut files) = (Vec::new(), BTreeMap::new());
-    for (&position, &(blob, _)) in inputs {
-        files.extend(paths.remove(&position).map(|path| (extents.len(), path)));
-        let extent = Extent { pack: PackId { start, seq: 0 }, offset: 0, blob };
-        extents.push((plan.input(task, position), extent));
-    }
-    let output_bytes = plan.outputs_with(task).iter().map(|&it| plan.block(it).output_bytes).sum();
-    let mut name = plan.name(task);
-    if block.output().is_some() {
-        name.truncate(name.rfind('/').unwrap_or(name.len()));
-    }
-    Job {
-        id: JobId(0),
-        task: TaskId { plan: PlanId([0; 8]), index: task },
-        run: RunId { start, attempt: 0 },
-        name,
-        kind: block.kind.clone(),
-        args: plan.args(task),
-        inputs: extents,
-        files,
-        outputs: [].into(),
-        runtime: block.runtime,
-        output_bytes,
-        learned: Estimate { runtime: block.runtime, output_bytes },
-        verify: false,
-        share: demand.hosts().next().map(|host| demand.share_of(host)).unwrap_or_default(),
-        ahead: false,
-        after_sync: false,
-        screen: None,
-    }
 }
