@@ -1,0 +1,1 @@
+"""The main job with ordinary scripts on real files. See bench/README.md."""
