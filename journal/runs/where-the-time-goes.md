@@ -91,6 +91,26 @@ At 42fb62de the sol of seed 9301 has 191,147 on time. Half its tasks are in afte
 | `tactical` | 127,313 | 127,250 | 135; 132 |
 | `earth` | 181,653 | 181,450 | 150; 148 |
 
-**One run of 42fb62de on 63 processes of one machine failed its audit, and that is open.** It was `reference` of seed 9302 at 200 times the speed, begun just after the whole test suite. It had 187,642 on time, and 3.9% of duplicates against 1.9% simulated.
-Of 2,275 windows of agreement, 55 were late, and 47 of those count as violations. No other promise was broken. The host held the emulator up for 49 real seconds in all, and in the median late window a thread waited 48 mission seconds for a processor.
-Whether the host or the new code is the cause was not traced. The next step is to run it in turn with 2f29365a.
+## Late agreements on a shared host
+
+**Two runs of 42fb62de on 63 processes of one machine failed their audits.** Both were `reference` of seed 9302 at 200 times the speed, where the minute of promise 5 lasts 0.3 s. No other promise was broken.
+The machine was a virtual one that shares its processors with other guests. My first guess was that the test suite, which had just ended, had left it busy. That was wrong: the second run had the machine to itself.
+
+| | On time | Late windows, and violations among them | The emulator was held up, real seconds |
+| --- | --: | --- | --: |
+| Simulated | 188,636 | None | |
+| The first run | 187,642 | 55 of 2,275; 47 | 49 |
+| The second | 187,663 | 33 of 2,280; 24 | 29 |
+
+In the late windows a thread had waited 40 to 90 mission seconds for a processor. To tell the host from the code, the first 0.35 sol were played in turn with be076b66, three times each, on a machine of 32 cores with steady processors.
+In the second run above, over 20 windows had been late by then.
+
+| | be076b66 | 5731810b |
+| --- | --- | --- |
+| Late windows, of 560 | 0, 0, 0 | 0, 0, 0 |
+| On time by then | 68,400, 68,366, 68,313 | 68,310, 68,386, 68,373 |
+| CPU seconds | 945, 976, 995 | 967, 962, 976 |
+| The emulator was held up, real seconds | 0, 0, 0.04 | 0, 0, 0 |
+
+**So the cause is the host, and the new code costs no more.** be076b66 was not played on the shared host. The audit's excuse for stalls was left as it is, and a rehearsal at 200 times the speed needs steady processors.
+Both versions used six of the 32 cores, and over half of that in the kernel.
