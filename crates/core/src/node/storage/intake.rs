@@ -128,7 +128,7 @@ impl StorageMut<'_> {
         } else if self.would_churn(&manifest) {
             return Some(Outcome::NotNow);
         }
-        let partial = self.storage.incoming.remove(&pack);
+        let partial = self.storage.incoming.remove(pack);
         let bytes = self.cx.full_size(manifest.size());
         let room = |tenant| self.storage.room_for(self.cx, tenant);
         let tenant = match self.tenant(&manifest, custody) {
@@ -144,10 +144,10 @@ impl StorageMut<'_> {
         if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant)
             || !is_urgent && tenant == Tenant::Cache && self.would_displace_transit(bytes)
         {
-            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
+            self.storage.incoming.extend(partial);
             return Some(Outcome::NotNow);
         } else if self.must_queue(bytes, tenant, is_urgent) {
-            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
+            self.storage.incoming.extend(partial);
             return self.enqueue(source, manifest, is_urgent);
         }
         let may_promise = self.storage.reclaimable_bytes() > 0;
@@ -165,7 +165,7 @@ impl StorageMut<'_> {
             if has_a_turn {
                 self.keep_waiting(source, manifest.clone());
             }
-            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
+            self.storage.incoming.extend(partial);
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
                 self.cx
                     .signal(Signal::TurnedAway(name, TooLarge { pack, bytes, offered_by: peer }));
@@ -197,7 +197,7 @@ impl StorageMut<'_> {
             since: self.cx.now,
             ..idle
         };
-        self.storage.incoming.insert(pack, incoming);
+        self.storage.incoming.extend([incoming]);
         None
     }
 
@@ -214,7 +214,7 @@ impl StorageMut<'_> {
         else {
             return false;
         };
-        self.storage.incoming.entry(pack).and_modify(|incoming| incoming.next = Some(source));
+        self.storage.incoming.update(pack, |incoming| incoming.next = Some(source));
         self.cx.effect(Effect::StopFetch(from, pack));
         true
     }
@@ -305,7 +305,7 @@ impl StorageMut<'_> {
         if self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.is_abandoned) {
             return self.drop_partial(pack);
         }
-        let Some(Incoming { from, custody, next, .. }) = self.storage.incoming.remove(&pack) else {
+        let Some(Incoming { from, custody, next, .. }) = self.storage.incoming.remove(pack) else {
             return;
         };
         self.cx.write(Write::Delete(RecordKey::Partial(pack)));
@@ -327,14 +327,13 @@ impl StorageMut<'_> {
     }
 
     pub fn fetch_failed(&mut self, peer: NodeId, pack: PackId) {
-        if let Some(incoming) =
-            self.storage.incoming.get_mut(&pack).filter(|i| i.from == Some(peer))
-        {
+        if let Some(incoming) = self.storage.incoming.get(&pack).filter(|i| i.from == Some(peer)) {
             if incoming.is_abandoned {
                 return self.drop_partial(pack);
             }
-            (incoming.from, incoming.since) = (None, self.cx.now);
-            let next = incoming.next.take().map(|source| (source, incoming.manifest.clone()));
+            let next = incoming.next.map(|source| (source, incoming.manifest.clone()));
+            let idle = (None, None, self.cx.now);
+            self.storage.incoming.update(pack, |it| (it.from, it.next, it.since) = idle);
             if self.transport.peers().contains_key(&peer) {
                 self.send_receipt(peer, pack);
             }
@@ -347,19 +346,19 @@ impl StorageMut<'_> {
     pub fn suspend_fetches(&mut self, peer: NodeId) {
         self.storage.queue.forget(peer);
         let mut cut = Vec::new();
-        for (&pack, incoming) in &mut self.storage.incoming {
+        self.storage.incoming.update_all(|incoming| {
             incoming.next.take_if(|next| next.peer == peer);
             if incoming.from == Some(peer) {
-                cut.push(pack);
+                cut.push(incoming.manifest.id);
             }
-        }
+        });
         for pack in cut {
             self.fetch_failed(peer, pack);
         }
     }
 
     pub fn resume_partial(&mut self, manifest: SharedManifest) {
-        let (pack, bytes) = (manifest.id, self.cx.full_size(manifest.size()));
-        self.storage.incoming.insert(pack, Incoming::idle(manifest, bytes));
+        let bytes = self.cx.full_size(manifest.size());
+        self.storage.incoming.extend([Incoming::idle(manifest, bytes)]);
     }
 }

@@ -12,6 +12,7 @@ use crate::recount::{Outcome, agrees};
 impl Storage {
     pub fn check_invariants(&self, cx: &Context, transport: &Transport) -> Outcome {
         self.shelf.check_invariants()?;
+        self.incoming.check_invariants()?;
         agrees("changes of names uncounted", self.shelf.has_name_changes(), false)?;
         let open = self.shelf.packs().filter(|stored| stored.open).map(|it| it.manifest.id);
         agrees::<BTreeSet<_>>(

@@ -1,6 +1,7 @@
 //! Storage: the packs on this node's disk, their copy tokens, and the room for more.
 
 mod addressees;
+mod arrivals;
 mod custody;
 mod eviction;
 mod holds;
@@ -33,6 +34,7 @@ mod waits;
 use std::collections::BTreeMap;
 
 pub use self::addressees::Nodes;
+use self::arrivals::Arrivals;
 use self::custody::Custody;
 use self::intake::Incoming;
 pub use self::intake::Source;
@@ -60,7 +62,7 @@ pub struct Storage {
     packing: Packing,
     repeats: repeats::Repeats,
     custody: Custody,
-    incoming: BTreeMap<PackId, Incoming>,
+    incoming: Arrivals,
     queue: reservations::Queue,
     piecing: piecing::Piecing,
     spool: spool::Spool,
@@ -82,7 +84,7 @@ impl Storage {
             packing: Packing::default(),
             repeats: repeats::Repeats::default(),
             custody: Custody::new(&boot.fleet),
-            incoming: BTreeMap::new(),
+            incoming: Arrivals::default(),
             queue: reservations::Queue::default(),
             piecing: piecing::Piecing::default(),
             spool: spool::Spool::default(),

@@ -33,7 +33,7 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn drop_partial(&mut self, pack: PackId) {
-        if let Some(incoming) = self.storage.incoming.remove(&pack) {
+        if let Some(incoming) = self.storage.incoming.remove(pack) {
             self.cx.write(Write::Delete(RecordKey::Partial(pack)));
             self.cx.write(Write::DropPack(pack));
             let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
@@ -88,13 +88,13 @@ impl StorageMut<'_> {
         pressed: impl Fn(&Self) -> bool,
     ) {
         while pressed(self)
-            && let Some((peer, incoming)) = (self.storage.incoming.values_mut())
+            && let Some((peer, incoming)) = (self.storage.incoming.values())
                 .filter(|it| !it.is_abandoned && chosen(it))
                 .filter_map(|it| Some((it.from?, it)))
                 .max_by_key(|(_, it)| (!it.is_urgent, it.since))
         {
-            (incoming.bytes, incoming.is_abandoned) = (0, true);
             let pack = incoming.manifest.id;
+            self.storage.incoming.update(pack, |it| (it.bytes, it.is_abandoned) = (0, true));
             self.cx.effect(Effect::StopFetch(peer, pack));
         }
     }

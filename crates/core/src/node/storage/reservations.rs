@@ -63,8 +63,8 @@ impl Storage {
         self.queue.setbacks = setbacks.into();
     }
 
-    fn fetching_bytes(&self) -> u64 {
-        self.incoming.values().filter(|it| it.from.is_some()).map(|it| it.bytes).sum()
+    pub(super) fn fetching_bytes(&self) -> u64 {
+        self.incoming.totals().fetching
     }
 
     /// Whether the room for the chosen packs, and for one more of these `bytes`, is modest.
@@ -92,17 +92,13 @@ impl Storage {
 impl StorageMut<'_> {
     /// What is taken, less the bytes still to come for which released data can make way when they do.
     pub(super) fn booked_bytes(&self) -> u64 {
-        let promised: u64 =
-            self.storage.incoming.values().map(|it| it.promised.min(it.bytes)).sum();
-        self.taken_bytes() - promised
+        self.taken_bytes() - self.storage.incoming.totals().promised
     }
 
     /// Frees the room that was cleared ahead while nothing here was released, or before this start.
     pub(super) fn promise_all_to_come(&mut self) {
         if self.storage.reclaimable_bytes() > 0 {
-            for incoming in self.storage.incoming.values_mut() {
-                incoming.promised = incoming.to_come;
-            }
+            self.storage.incoming.update_all(|it| it.promised = it.to_come);
         }
     }
 
@@ -137,19 +133,16 @@ impl StorageMut<'_> {
     }
 
     pub fn note_progress(&mut self, pack: PackId, to_come: u64) {
-        if let Some(incoming) = self.storage.incoming.get_mut(&pack) {
-            incoming.to_come = incoming.to_come.min(self.cx.full_size(to_come));
-        }
+        let to_come = self.cx.full_size(to_come);
+        self.storage.incoming.update(pack, |it| it.to_come = it.to_come.min(to_come));
     }
 
     /// Makes room for the bytes that have come.
     pub fn arriving(&mut self, pack: PackId, to_come: u64) {
         self.note_progress(pack, to_come);
         let to_come = self.cx.full_size(to_come);
-        if let Some(incoming) =
-            self.storage.incoming.get_mut(&pack).filter(|it| it.promised > to_come)
-        {
-            incoming.promised = to_come;
+        if self.storage.incoming.get(&pack).is_some_and(|it| it.promised > to_come) {
+            self.storage.incoming.update(pack, |it| it.promised = to_come);
             self.clear_for_arrivals();
         }
     }

@@ -237,9 +237,9 @@ impl Storage {
                 stuck.saturating_sub(self.custody.stranded_bytes + self.reclaimable().announced);
         }
         // Whatever is arriving is still on its sender, so it makes way for raw data.
-        let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
-        for incoming in arriving.filter(|_| tenant != Tenant::Instrument) {
-            *if incoming.is_cache { &mut caching } else { &mut stuck } += incoming.bytes;
+        if tenant != Tenant::Instrument {
+            caching = self.incoming.totals().caching;
+            stuck += self.fetching_bytes() - caching;
         }
         let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
@@ -273,8 +273,7 @@ impl Storage {
     }
 
     fn is_passage_taken(&self) -> bool {
-        let mut arriving = self.incoming.values().filter(|it| it.from.is_some());
-        !self.custody.passing.is_empty() || arriving.any(|it| it.is_passing)
+        !self.custody.passing.is_empty() || self.incoming.totals().passing > 0
     }
 
     /// The stowed packs that may be deleted. No room counts them until they are woken.
@@ -360,8 +359,7 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn taken_bytes(&self) -> u64 {
-        self.storage.shelf.used_bytes
-            + self.storage.incoming.values().map(|incoming| incoming.bytes).sum::<u64>()
+        self.storage.shelf.used_bytes + self.storage.incoming.totals().bytes
     }
 
     pub(super) fn note_shortage(

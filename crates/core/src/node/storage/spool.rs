@@ -174,12 +174,12 @@ impl StorageMut<'_> {
     /// Until the driver answers, the pack counts as being fetched from this node itself.
     fn assemble_if_whole(&mut self, pack: PackId) {
         let Storage { incoming, spool, .. } = self.storage;
-        let Some(incoming) = incoming.get_mut(&pack).filter(|it| it.from.is_none()) else { return };
+        let Some(idle) = incoming.get(&pack).filter(|it| it.from.is_none()) else { return };
         let first = spool.ranges.get(&pack).and_then(|ranges| ranges.get(&0));
-        if first.map_or(0, |range| range.end) >= incoming.manifest.size() {
+        if first.map_or(0, |range| range.end) >= idle.manifest.size() {
             spool.ranges.remove(&pack);
-            (incoming.from, incoming.since) = (Some(self.cx.me), self.cx.now);
-            self.cx.effect(Effect::Mail(MailEffect::Assemble(incoming.manifest.clone())));
+            self.cx.effect(Effect::Mail(MailEffect::Assemble(idle.manifest.clone())));
+            incoming.update(pack, |it| (it.from, it.since) = (Some(self.cx.me), self.cx.now));
         }
     }
 

@@ -116,7 +116,7 @@ impl Storage {
             held = held.saturating_add(one_more + held / RECORDS_SHARE);
         }
         if self.repairs.losses.are_unknown(cx, transport) {
-            let arriving: u64 = self.incoming.values().map(|it| it.bytes).sum();
+            let arriving = self.incoming.totals().bytes;
             let for_guests = self.room_for(cx, Tenant::Guest) + self.shelf.used_bytes + arriving;
             let for_guests = for_guests.min(self.capacity(cx).saturating_sub(self.reserve(cx)));
             return held.max(for_guests - for_guests / UNSURE_SHARE);

@@ -31,6 +31,7 @@ pub struct Window {
     measured: bool,
     quickest_receipt: Option<Millis>,
     is_far: bool,
+    queued_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +74,7 @@ impl Window {
     }
 
     pub fn queued_bytes(&self) -> u64 {
-        self.flights.values().map(|flight| flight.bytes).sum()
+        self.queued_bytes
     }
 
     /// When the pack was consigned, if it is on its way.
@@ -111,12 +112,14 @@ impl Window {
         if self.flights.is_empty() {
             self.busy_since = now;
         }
-        self.flights.insert(pack, Flight { bytes, listed, rank, since: now });
+        let earlier = self.flights.insert(pack, Flight { bytes, listed, rank, since: now });
+        self.queued_bytes = self.queued_bytes + bytes - earlier.map_or(0, |it| it.bytes);
     }
 
     /// Ends a consignment, and gives its bytes. They `crossed` unless the peer refused or had them.
     pub fn end(&mut self, pack: PackId, crossed: bool, now: Millis) -> Option<u64> {
         let Flight { bytes, rank, since, .. } = self.flights.remove(&pack)?;
+        self.queued_bytes -= bytes;
         if !crossed {
             return Some(bytes);
         }
