@@ -31,6 +31,7 @@ fn fleet(nodes: &[(Role, Place)], founders: usize) -> Fleet {
         relays: Default::default(),
         power: Default::default(),
         scrub: 0,
+        third_copies: true,
         kinds: BTreeMap::new(),
     }
 }

@@ -32,6 +32,7 @@ fn fleet() -> Fleet {
         relays: Default::default(),
         power: Default::default(),
         scrub: 0,
+        third_copies: true,
         kinds,
     }
 }

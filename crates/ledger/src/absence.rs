@@ -252,6 +252,7 @@ mod tests {
                 relays: Default::default(),
                 power: Default::default(),
                 scrub: 0,
+                third_copies: true,
                 kinds: [].into(),
             };
             let (ages, absences) = (vec![Some(0); 9], Absences::default());

@@ -146,6 +146,8 @@ pub struct Fleet {
     pub silence: Millis,
     /// Each node reads all that it stores once in this time, to find rot.
     pub scrub: Millis,
+    /// What rests on two landers or archives is also cached on a third.
+    pub third_copies: bool,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeSpec>,
     /// How many of them the fleet began with.
@@ -179,6 +181,15 @@ impl Fleet {
 
     pub fn is_relay(&self, id: NodeId) -> bool {
         self.relays.nodes.contains(&id)
+    }
+
+    /// Whether it is a lander or an archive, on which copies come to rest.
+    pub fn is_station(&self, id: NodeId) -> bool {
+        self.role(id) > Role::Rover && !self.is_relay(id)
+    }
+
+    pub fn makes_third_copies(&self) -> bool {
+        self.third_copies && self.ids().filter(|&it| self.is_station(it)).count() > 2
     }
 
     /// As the fleet file has it.

@@ -44,8 +44,13 @@ impl Script {
     }
 
     /// Sets the fleet's `silence`.
-    pub fn silence(mut self, span: &str) -> Self {
-        self.nodes.insert_str(0, &format!("silence = \"{span}\"\n"));
+    pub fn silence(self, span: &str) -> Self {
+        self.settings(&format!("silence = \"{span}\""))
+    }
+
+    /// Adds keys to the top of the fleet file.
+    pub fn settings(mut self, keys: &str) -> Self {
+        self.nodes.insert_str(0, &format!("{keys}\n"));
         self
     }
 

@@ -48,6 +48,7 @@ impl Node {
         if let Some((peer, packs)) = self.storage_mut().next_lot_to_level() {
             self.transport_mut().consider_for(peer, packs);
         }
+        self.see_to_third_copies();
         self.settle();
         while self.acceptance_mut().post_questions_and_answers() {
             self.settle();
@@ -62,6 +63,15 @@ impl Node {
         self.cx.ledger.write_changes(&mut self.cx.step.writes);
         self.storage.note_told();
         std::mem::take(&mut self.cx.step)
+    }
+
+    fn see_to_third_copies(&mut self) {
+        if self.storage_mut().review_thirds_in_time() {
+            self.transport_mut().publish_profile(true);
+        }
+        while let Some((peer, packs)) = self.storage_mut().next_lot_of_thirds() {
+            self.transport_mut().consider_for(peer, packs);
+        }
     }
 
     /// Publishes the rolls that are called for, and acts on the late names in any roll.

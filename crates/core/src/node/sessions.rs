@@ -90,11 +90,15 @@ impl Node {
             }
             Message::Sync(message) => self.receive_sync(from, message),
             Message::Status { load, taken, gauges } => {
+                self.storage.thirds_mut().hear_room(from, &load.figures, self.cx.now);
                 self.transport_mut().hear_status(from, load, gauges);
                 if is_level {
                     self.work_mut().share(from, taken);
                     self.hand_over(from);
                 }
+            }
+            Message::Vouch { added, gone } => {
+                self.storage.thirds_mut().hear(&self.cx, from, &added, gone.as_ref())
             }
             Message::Kinds(kinds) => self.transport_mut().hear_kinds(from, kinds),
             Message::Running(tasks) => self.transport_mut().hear_running(from, tasks),
@@ -137,6 +141,7 @@ impl Node {
         if self.transport_mut().hear_sync(from, message) {
             self.settle();
             self.acceptance_mut().review_all_panels();
+            self.storage_mut().vouch_to(from);
             self.transport_mut().send_load(from);
         }
         if states_scope {

@@ -98,6 +98,7 @@ impl Bench {
             relays: Default::default(),
             power: Default::default(),
             scrub: 0,
+            third_copies: true,
             kinds: [(KIND.into(), Kind::default())].into(),
         });
         let (hosts, lanes, runs, accepted, finals, slow_jobs, unsure) = Default::default();

@@ -31,6 +31,8 @@ pub struct Cargo<'a> {
     /// This node has steady links to most of the fleet, and every node that awaits the pack is
     /// linked, has no backlog and has not declined it.
     pub direct: bool,
+    /// It rests on two landers or archives, and the peer is the one to cache a third copy.
+    pub third: bool,
     /// It holds results, and the peer is in another basin than the nodes that they concern.
     pub bystander: bool,
     /// Nodes that asked for something in it.
@@ -80,6 +82,15 @@ pub struct Carry {
     pub rank: u64,
     /// The peer is asked to take a copy token, and not just to cache it.
     pub custody: bool,
+}
+
+impl Carry {
+    /// A rank with this bit is for idle links and free room. The pack displaces nothing on the peer.
+    pub const IDLE: u64 = 1 << 62;
+
+    pub fn is_idle(rank: u64) -> bool {
+        rank & Self::IDLE != 0
+    }
 }
 
 /// How a stored pack has been used. Times are on the local clock.

@@ -4,6 +4,7 @@ use std::iter::from_fn;
 use std::ops::Range;
 
 use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
 
 use crate::ids::{PackId, StartId};
 
@@ -13,8 +14,33 @@ const WORD: u32 = u128::BITS;
 type Place = (StartId, u32);
 
 /// A bit for each pack. Equal words in a row cost one entry, and empty ones none.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Words>", into = "Vec<Words>")]
 pub struct PackSet(RangeMap<Place, u128>);
+
+/// An entry as it is encoded: a start, its first word and their number, and the halves of each.
+type Words = (StartId, u32, u32, [u64; 2]);
+
+impl From<PackSet> for Vec<Words> {
+    fn from(set: PackSet) -> Self {
+        let words = |(Range { start, end }, bits): (Range<Place>, u128)| {
+            (start.0, start.1, end.1 - start.1, [bits as u64, (bits >> u64::BITS) as u64])
+        };
+        set.0.into_iter().map(words).collect()
+    }
+}
+
+/// Words that can stand for no pack are left out.
+impl From<Vec<Words>> for PackSet {
+    fn from(all: Vec<Words>) -> Self {
+        let entry = |(start, first, count, [low, high]): Words| {
+            let end = first.saturating_add(count).min(u32::MAX / WORD + 1);
+            let bits = u128::from(high) << u64::BITS | u128::from(low);
+            (first < end && bits != 0).then_some(((start, first)..(start, end), bits))
+        };
+        Self(all.into_iter().filter_map(entry).collect())
+    }
+}
 
 fn place(pack: PackId) -> (Place, u128) {
     ((pack.start, pack.seq / WORD), 1 << (pack.seq % WORD))
@@ -154,6 +180,23 @@ impl PackSet {
         self.without(&self.without(other))
     }
 
+    pub fn with(mut self, other: &Self) -> Self {
+        for (places, &bits) in other.0.iter() {
+            let both = self.0.overlapping(places).map(|(own, mine)| {
+                (places.start.max(own.start)..places.end.min(own.end), bits | mine)
+            });
+            let both = Vec::from_iter(both);
+            self.0.insert(places.clone(), bits);
+            self.0.extend(both);
+        }
+        self
+    }
+
+    /// What it costs to keep, or to go through.
+    pub fn entries(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn len(&self) -> usize {
         let words = |places: &Range<Place>| (places.end.1 - places.start.1) as usize;
         self.0.iter().map(|(places, bits)| words(places) * bits.count_ones() as usize).sum()
@@ -211,12 +254,21 @@ mod tests {
             assert!(set.from(first).eq(model.range(first..).copied()), "seed {seed}");
             assert!(set.without(&other).iter().eq(&model - &theirs), "seed {seed}");
             assert!(set.within(&other).iter().eq(&model & &theirs), "seed {seed}");
+            assert!(set.clone().with(&other).iter().eq(&model | &theirs), "seed {seed}");
+            assert_eq!(set, Vec::from(set.clone()).into());
             assert_eq!(set.len(), model.len());
             let packs = Vec::from_iter(model);
             let runs = packs.chunk_by(|a, b| (a.start, a.seq + 1) == (b.start, b.seq));
             let runs = runs.map(|run| (run[0].start, run[0].seq..run[0].seq + run.len() as u32));
             assert!(set.runs().eq(runs), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_peers_words_that_stand_for_no_pack_are_left_out() {
+        let words = [(3, 0, [1, 1]), (3, 1, [0, 0]), (u32::MAX, u32::MAX, [1, 1])];
+        let words = words.map(|(first, count, bits)| (start(1), first, count, bits));
+        assert_eq!(PackSet::default(), words.to_vec().into());
     }
 
     #[test]

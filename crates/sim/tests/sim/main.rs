@@ -43,6 +43,7 @@ mod standing;
 mod stowing;
 mod swarm;
 mod terms;
+mod third_copies;
 mod threads;
 mod thrift;
 mod unsure;

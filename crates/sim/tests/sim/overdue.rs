@@ -12,9 +12,10 @@ use crate::{FAST, MB, Outcome, audited};
 const ITEMS: u64 = 40;
 const ITEM_BYTES: u64 = 40 * MB;
 
-/// Four rovers and some landers, of which the first two keep all that the first lander has made.
+/// Four rovers and some landers, of which the first two have the only copies of all that the first has made.
 fn at_rest(script: Script, landers: u32) -> Result<(Simulation, Vec<NodeId>), Box<dyn Error>> {
-    let mut world = script.rovers(4, "64 GB").landers(landers).start();
+    let mut world =
+        script.settings("third_copies = false").rovers(4, "64 GB").landers(landers).start();
     let nodes: Vec<_> = world.scenario().fleet.ids().collect();
     world.connect(nodes[4], nodes[5], FAST);
     (0..ITEMS).try_for_each(|i| world.put_now(nodes[4], &format!("raw/{i}"), ITEM_BYTES))?;

@@ -313,6 +313,7 @@ fn repair_after_meeting_only_a_rover_for(spans: &[Millis]) -> Outcome {
 #[test]
 fn a_repair_crosses_a_relay_that_is_full_of_packs_for_a_full_archive() -> Outcome {
     let script = Script::new().landers(2).nodes("archive", 1, "storage = '800 MB'");
+    let script = script.settings("third_copies = false");
     let mut world = script.nodes("relay", 1, "storage = '480 MB'").start();
     let all @ [archive, relay, wiped, other] =
         world.ids(["archive-1", "relay-1", "lander-1", "lander-2"]);

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Inspector;
 use super::stage::live_runs;
+use crate::figures::{Figure, ThirdsHindrance};
 use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
@@ -32,7 +33,52 @@ pub struct Shortfalls {
     pub is_regional: bool,
 }
 
+/// What a lander or archive last said of the data that rests on it and one other, with no third copy.
+/// Only one of the two counts each pack.
+pub struct BareData {
+    pub keeper: NodeId,
+    /// `None` if it has yet to count, or to be heard.
+    pub bytes: Option<u64>,
+    pub hindrance: Option<ThirdsHindrance>,
+}
+
 impl Inspector<'_> {
+    /// Of each that is not missed, if the fleet makes third copies.
+    pub fn bare_data(&self) -> Vec<BareData> {
+        let (cx, peers) = (&self.node.cx, self.node.transport.peers());
+        let own = self.node.storage.thirds().report(Default::default());
+        let told = |keeper| {
+            let live = peers.get(&keeper).and_then(|it| Some(&it.load.as_ref()?.figures));
+            let carried = cx.ledger.profile(keeper).map(|it| &it.value.figures);
+            let figures = if keeper == cx.me { Some(&own) } else { live.or(carried) };
+            let bytes = figures.and_then(|it| it.get(Figure::BareBytes));
+            BareData { keeper, bytes, hindrance: figures.and_then(ThirdsHindrance::told_in) }
+        };
+        let is_counted = |&node: &NodeId| {
+            cx.fleet.is_station(node) && !self.is_retired(node) && !cx.suspects.is_overdue(node)
+        };
+        match cx.fleet.makes_third_copies() {
+            true => cx.fleet.ids().filter(is_counted).map(told).collect(),
+            false => Vec::new(),
+        }
+    }
+
+    /// For each team, the saved packs that only its own rovers keep. It takes a pass over all copy tokens.
+    pub fn packs_within_teams(&self) -> BTreeMap<&str, u32> {
+        let (cx, mut found) = (&self.node.cx, BTreeMap::new());
+        let team =
+            |node| cx.fleet.place(node).team.as_deref().filter(|_| !cx.fleet.is_station(node));
+        cx.ledger.visit_packs(|_, seqs, tokens| {
+            if let [Some(one), Some(other)] =
+                SmallVec::<[_; 2]>::from_iter(cx.live_keepers(tokens).map(team))[..]
+                && one == other
+            {
+                *found.entry(one).or_default() += seqs.len() as u32;
+            }
+        });
+        found
+    }
+
     /// Visits at least the unreleased packs that lack a keeper, or have one that `is_missed`.
     pub(super) fn visit_packs_at_risk(
         &self,

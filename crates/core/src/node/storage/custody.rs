@@ -1,7 +1,10 @@
 //! Acting on copy tokens: taking and retracting them, and knowing which packs must still travel.
 
+pub mod thirds;
+
 use std::collections::BTreeSet;
 
+use self::thirds::Thirds;
 use super::Storage;
 use super::shelf::Stored;
 use crate::fleet::{Fleet, Role};
@@ -23,6 +26,7 @@ pub struct Custody {
     final_roles: [Role; 2],
     /// The landers and archives that still serve, relays apart.
     pub stations: usize,
+    pub(super) thirds: Thirds,
 
     /// Packs that some peer may need from this node.
     pub outbound: BTreeSet<PackId>,
@@ -45,6 +49,7 @@ impl Custody {
         Self {
             final_roles: final_roles(fleet, &[]),
             stations: stations(fleet, &[]),
+            thirds: Thirds::new(fleet),
 
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
@@ -93,7 +98,7 @@ fn final_roles(fleet: &Fleet, retired: &[NodeId]) -> [Role; 2] {
 
 fn stations(fleet: &Fleet, retired: &[NodeId]) -> usize {
     let serving = fleet.ids().filter(|node| !retired.contains(node));
-    serving.filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it)).count()
+    serving.filter(|&it| fleet.is_station(it)).count()
 }
 
 impl Storage {
@@ -161,6 +166,7 @@ impl StorageMut<'_> {
         if self.storage.releases.last_held.remove(&pack).is_some() {
             self.cx.write(Write::Delete(RecordKey::LastHeld(pack)));
         }
+        self.storage.custody.thirds.forget(pack, stored.usage.bytes);
         self.storage.stowing.forget(pack);
         self.storage.stowing.spent.forget(pack);
         if stored.open {
@@ -194,6 +200,7 @@ impl StorageMut<'_> {
         }
 
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
+        custody.thirds.note(self.cx, pack, Some(&cell), releases.reclaimable.contains(pack));
         if !cell.was_saved() && !cell.kept_by(me) {
             custody.passing.insert(pack);
         } else if custody.passing.remove(&pack) && !manifest.label.is_results() {

@@ -1,7 +1,9 @@
 //! Which copies are deleted to make room, and in what order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::custody::thirds::Worth;
 use super::holds::Hold;
 use super::reclaimable::{Class, Entry};
 use super::room::Tenant;
@@ -163,7 +165,7 @@ impl StorageMut<'_> {
     pub fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
         let margin = self.storage.margin_for(self.cx, tenant);
         let bytes = bytes.saturating_add(margin);
-        if bytes > self.storage.room_for(self.cx, tenant) {
+        if bytes > self.storage.room_at_hand(self.cx, tenant) {
             self.free_stowed_room(bytes);
         }
         if tenant == Tenant::Instrument && bytes > self.storage.room_for(self.cx, tenant) {
@@ -406,10 +408,21 @@ impl StorageMut<'_> {
 
     fn least_valuable_first<'a>(&self, packs: impl Iterator<Item = &'a Stored>) -> Vec<PackId> {
         let policy = self.cx.policy.borrow();
-        let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
+        let value = |Stored { manifest, usage, .. }: &Stored| {
+            let cell = self.cx.ledger.pack(manifest.id);
+            let rarity =
+                cell.map(|cell| self.rarity(manifest.id, cell, manifest.label.is_results()));
+            (rarity, policy.cache_value(usage))
+        };
         let mut packs = Vec::from_iter(packs.map(|stored| (value(stored), stored.manifest.id)));
         packs.sort_unstable();
         packs.into_iter().map(|(_, pack)| pack).collect()
+    }
+
+    /// The fewer keepers a pack has in touch, the likelier this copy is the last.
+    fn rarity(&self, pack: PackId, cell: &PackCell, is_results: bool) -> (Reverse<usize>, Worth) {
+        let present = cell.keepers().filter(|&it| !self.cx.suspects.is_suspect(it)).count();
+        (Reverse(present), self.storage.thirds().worth(self.cx, pack, cell, is_results))
     }
 
     fn evict_among(
@@ -559,26 +572,44 @@ impl StorageMut<'_> {
         }
         // A pack's number is the best sign of its age that is at hand.
         let rank = |(pack, cell): (PackId, &PackCell)| {
-            (cell.arrival(self.cx.me).is_some(), pack.seq, pack)
+            let rarity = self.rarity(pack, cell, cell.has_destination());
+            (cell.arrival(self.cx.me).is_some(), rarity, pack.seq, pack)
         };
         let mut packs: Vec<_> = self.storage.stowed_spares(self.cx).map(rank).collect();
         packs.sort_unstable();
         // Some more, so that the next search is not soon.
         let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
         let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
-        for (awaited, _, pack) in packs {
+        for (awaited, .., pack) in packs {
             if self.room_beside_released() >= ample[usize::from(awaited)] {
                 break;
             }
             self.review_pack(pack, false);
-            if self
-                .storage
-                .shelf
-                .get(pack)
-                .is_some_and(|stored| !self.is_held(&stored.manifest, &Hold::OF_A_COPY))
-            {
+            if self.is_only_cached(pack) {
                 self.evict(pack);
             }
+        }
+    }
+
+    fn is_only_cached(&self, pack: PackId) -> bool {
+        self.storage.shelf.get(pack).is_some_and(|it| !self.is_held(&it.manifest, &Hold::OF_A_COPY))
+    }
+
+    /// Deletes stowed copies that are the fourth, while they keep third copies out.
+    pub(super) fn evict_fourth_copies(&mut self) {
+        if self.storage.custody.stations <= 3
+            || self.storage.room_for_thirds(self.cx) > self.room_margin() / 4
+        {
+            return;
+        }
+        let fourth = self.storage.stowed_spares(self.cx).filter(|&(pack, cell)| {
+            cell.arrival(self.cx.me).is_none()
+                && self.rarity(pack, cell, false) == (Reverse(2), Worth::Cache)
+        });
+        let fourth = fourth.map(|(pack, _)| pack).filter(|&pack| self.is_only_cached(pack));
+        for pack in Vec::from_iter(fourth.take(self.cx.limits.backlog_packs)) {
+            self.review_pack(pack, false);
+            self.evict(pack);
         }
     }
 }

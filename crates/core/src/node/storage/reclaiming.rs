@@ -220,6 +220,7 @@ impl StorageMut<'_> {
             awaits_only_sweeps: matches!(class, Class::Done(_)) && (cell.released || cell.saved()),
         };
         self.storage.releases.reclaimable.insert(pack, entry);
+        self.storage.custody.thirds.note(self.cx, pack, Some(&cell), true);
         if let Some(rank) = self.end_of_hold(pack) {
             self.set_last_held(pack, rank);
         }

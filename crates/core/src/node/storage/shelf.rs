@@ -147,6 +147,11 @@ impl Shelf {
         self.slots[*self.slot_of.get(&pack)? as usize].as_ref()
     }
 
+    /// At full scale, and 0 for a pack that is not here.
+    pub fn size(&self, pack: PackId) -> u64 {
+        self.in_memory(pack).map_or_else(|| self.stowed.size(pack), |stored| stored.usage.bytes)
+    }
+
     pub fn has(&self, pack: PackId) -> bool {
         self.slot_of.contains_key(&pack) || self.stowed.has(pack)
     }
@@ -313,6 +318,7 @@ impl Shelf {
         let Some(stored) = self.stowed.load(pack) else { return };
         let manifest = stored.manifest.clone();
         self.stowed.inventory.remove(&manifest);
+        self.stowed.cache.forget(pack, stored.usage.bytes);
         self.to_recheck.insert(pack);
         self.put(stored);
         for (index, item) in manifest.items.iter().enumerate() {

@@ -1,11 +1,14 @@
 //! The part of the shelf that is not in memory.
 
+mod tally;
+
 use std::cell::RefCell;
 use std::sync::Arc;
 
 use elsa::{FrozenMap, FrozenVec};
 use rustc_hash::FxHashMap;
 
+pub use self::tally::Tally;
 use super::shelf::{Place, Stored};
 use crate::ids::{NameKey, PackId};
 use crate::policy::Usage;
@@ -15,6 +18,8 @@ pub struct Stowed {
     pub vault: Arc<dyn Vault>,
     /// The vault's packs, less those that the node has taken back into memory or deleted.
     pub inventory: Inventory,
+    /// Those that are known to be deletable, at full scale. Their room counts as free.
+    pub cache: Tally,
     data_scale: u64,
     /// What has been looked up in this step. Lookups lend it out, so it is only ever added to.
     read: FrozenVec<Box<Stored>>,
@@ -24,8 +29,8 @@ pub struct Stowed {
 
 impl Stowed {
     pub fn new(vault: Arc<dyn Vault>, data_scale: u64) -> Self {
-        let (read, slots, copies) = Default::default();
-        Self { inventory: vault.inventory(), vault, data_scale, read, slots, copies }
+        let (cache, read, slots, copies) = Default::default();
+        Self { inventory: vault.inventory(), vault, cache, data_scale, read, slots, copies }
     }
 
     /// At full scale.
@@ -35,6 +40,10 @@ impl Stowed {
 
     pub fn has(&self, pack: PackId) -> bool {
         self.inventory.packs.contains(pack)
+    }
+
+    pub fn size(&self, pack: PackId) -> u64 {
+        self.vault.size(pack).map_or(0, |it| it.saturating_mul(self.data_scale))
     }
 
     pub fn load(&self, pack: PackId) -> Option<Stored> {

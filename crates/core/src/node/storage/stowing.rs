@@ -11,11 +11,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::shelf::Stored;
+use super::{Storage, Tenant};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::node::access::StorageMut;
+use crate::node::context::Context;
 use crate::pack::{Item, Lineage};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::{PackSet, STOWED_AFTER};
@@ -42,7 +44,7 @@ pub struct Stowing {
     idle: Vec<PackId>,
     /// Stowed packs that have yet to drain. It may hold others too.
     backlog: PackSet,
-    /// Stowed packs that this node does not keep. It may hold others too.
+    /// Stowed packs that this node may delete. It may hold others too.
     pub(super) cached: PackSet,
     pub(super) spent: spent::Spent,
     /// For each archive since the last search, where in the backlog to go on, if any is left.
@@ -57,6 +59,17 @@ impl Stowing {
 
     pub(super) fn forget(&mut self, pack: PackId) {
         self.cached.remove(pack);
+    }
+}
+
+impl Storage {
+    pub(super) fn room_margin(&self, cx: &Context) -> u64 {
+        self.capacity(cx) / ROOM_SHARE
+    }
+
+    /// What a tenant can have without any stowed pack being woken to make way.
+    pub(super) fn room_at_hand(&self, cx: &Context, tenant: Tenant) -> u64 {
+        self.room_for(cx, tenant)
     }
 }
 
@@ -95,6 +108,7 @@ impl StorageMut<'_> {
         let Some(stored) = self.storage.shelf.stow(pack) else { return };
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
+        self.storage.custody.thirds.doubt();
         self.storage.releases.note_stowed(pack);
         self.note_awaited(pack, &self.storage.addressees(self.cx, &stored.manifest));
         self.sort_stowed([pack]);
@@ -105,7 +119,7 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn room_margin(&self) -> u64 {
-        self.storage.capacity(self.cx) / ROOM_SHARE
+        self.storage.room_margin(self.cx)
     }
 
     fn may_stow(&self, stored: &Stored) -> bool {
@@ -205,6 +219,7 @@ impl StorageMut<'_> {
 
     /// The same, of all stowed packs.
     pub fn recheck_all(&mut self) {
+        self.storage.custody.thirds.doubt();
         let packs = self.stowed_packs_to_recheck();
         self.sort_stowed(packs.iter());
     }
@@ -212,6 +227,8 @@ impl StorageMut<'_> {
     pub(super) fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
         for pack in packs {
             let cell = self.cx.ledger.pack(pack);
+            let is_done = self.storage.is_reclaimable(pack);
+            self.storage.custody.thirds.note(self.cx, pack, cell.map(|it| &**it), is_done);
             if let Some(cell) = cell {
                 let is_written_off = self.storage.is_written_off(self.cx, pack, cell);
                 self.storage.stowing.spent.review(self.cx.me, pack, cell, is_written_off);
@@ -220,9 +237,9 @@ impl StorageMut<'_> {
                 }
             }
             self.storage.doubt_reclaimable(pack);
-            match cell.is_some_and(|cell| cell.kept_by(self.cx.me)) {
-                true => self.storage.stowing.cached.remove(pack),
-                false => self.storage.stowing.cached.insert(pack),
+            match cell.and_then(|cell| self.cx.suspects.acknowledgments(cell, self.cx.me)) {
+                Some(_) => self.storage.stowing.cached.insert(pack),
+                None => self.storage.stowing.cached.remove(pack),
             };
             match cell {
                 Some(cell) if cell.released => self.storage.releases.judge_soon(pack),

@@ -269,6 +269,7 @@ impl TransportMut<'_> {
         let spare_percent = self.cx.policy.borrow().spare_percent().map(u64::from);
         let mut load = self.summary().load();
         load.figures = load.figures.with(Figure::SparePercent, spare_percent);
+        load.figures = self.storage.tell_of_thirds(self.cx, to, load.figures);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
         let running = self.work.long_runs(self.cx);
         if !running.is_empty() {
@@ -332,7 +333,7 @@ impl TransportMut<'_> {
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
             written_min: (self.cx.mission_time() / MINUTE) as u32,
-            figures: Figures::default()
+            figures: (self.storage.thirds().report(Figures::default()))
                 .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
                 .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))

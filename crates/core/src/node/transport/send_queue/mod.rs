@@ -173,6 +173,11 @@ impl SendQueue {
         self.pending.is_empty() && self.offers.is_empty() && self.queue.len() < SHORT_QUEUE
     }
 
+    /// Whether it has nothing in line, and nothing left to consider.
+    pub fn is_idle(&self) -> bool {
+        self.is_running_out() && self.queue.is_empty() && self.scanned && self.backlog == 0
+    }
+
     pub fn has_work(&self) -> bool {
         !self.scanned || !self.pending.is_empty() || self.wants_backlog() || self.can_consign()
     }

@@ -161,6 +161,7 @@ impl TransportMut<'_> {
             begun_by: self.transport.shipping.scans.begun_by(pack),
             lately_cached: peer.send_queue.lately_cached(pack),
             direct: direct_until.is_some(),
+            third: self.storage.thirds().is_in_lot(to, pack),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
             asked_at: self.names.requests().priority_of(pack),
@@ -235,8 +236,8 @@ impl TransportMut<'_> {
         let answered = |node: &NodeId| {
             let Peer { send_queue, .. } =
                 self.transport.peers.get(node).filter(|peer| peer.load.is_some())?;
-            let soon =
-                send_queue.window.admits(u64::MAX) || send_queue.window.since(pack).is_some();
+            let soon = send_queue.window.admits(Carry::IDLE - 1)
+                || send_queue.window.since(pack).is_some();
             (soon && !send_queue.has_declined(pack))
                 .then(|| self.cx.now - send_queue.quiet_for(self.cx.now))
         };

@@ -1,0 +1,361 @@
+//! Third copies: a pack that rests on two landers or archives is also cached on a third.
+//!
+//! Such a copy takes no token, so it goes whenever its room is needed, and no rule for deleting counts
+//! on it. Its holder takes a token once a keeper is overdue, like any node that has the bytes.
+//!
+//! The ledger does not tell of cache. So these *stations* tell each other directly for which packs they
+//! *vouch*: those that they cache, and those that they keep and have heard a third station to cache. A
+//! kept pack for which no station vouches is *bare*.
+
+mod lots;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use self::lots::Lot;
+use crate::figures::ThirdsHindrance as Hindrance;
+use crate::fleet::Fleet;
+use crate::ids::{NodeId, PackId};
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::runs::digest_of;
+use crate::ledger::shard::SERIES_PACKS;
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+use crate::node::storage::stowed::Tally;
+use crate::node::storage::stowing::TURN_GAP;
+use crate::node::storage::{Storage, Tenant};
+use crate::policy::{Figure, Figures};
+use crate::time::{MINUTE, Millis, SECOND};
+use crate::vault::PackSet;
+use crate::wire::Message;
+
+/// A review works on whole sets, so it rests for this long for each entry in them.
+const REST_AN_ENTRY: Millis = SECOND;
+const LEAST_REST: Millis = 5 * SECOND;
+const LONGEST_REST: Millis = 20 * MINUTE;
+/// A pack is *late* once it has been bare for one to two of these shares of the `silence`.
+const PATIENCE_SHARE: u64 = 4;
+/// A station with room for under one part in this many of its disk tells of none.
+const SLIVER_SHARE: u64 = 256;
+
+/// Which copies make way first, of those that may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Worth {
+    Cache,
+    ThirdOfResults,
+    ThirdOfRaw,
+}
+
+#[derive(Debug, Default)]
+pub struct Thirds {
+    are_made: bool,
+    /// The packs that rest on this node and another station, by that one.
+    kept: BTreeMap<NodeId, PackSet>,
+    cached: PackSet,
+    /// The stations that this start has heard from.
+    neighbours: BTreeMap<NodeId, Neighbour>,
+    /// Any of that has changed since the last review, from which all the rest stems.
+    is_stale: bool,
+    next_review: Millis,
+    vouched: PackSet,
+    bare: PackSet,
+    /// Those that were bare at that time, and those that the stations around have all spoken since.
+    doubtful: (PackSet, Millis),
+    surely_bare: PackSet,
+    /// Those that have been bare since the last ageing, and since the one before.
+    aged: PackSet,
+    late: PackSet,
+    next_ageing: Millis,
+    /// For each other keeper, the stations that could take third copies now.
+    takers: BTreeMap<NodeId, Vec<NodeId>>,
+    /// It has heard from every station that it usually meets, or has waited long enough.
+    is_informed: bool,
+    hindrance: Option<Hindrance>,
+    /// The bare packs that this node counts, so that only one keeper does.
+    counted: Tally,
+    bare_bytes: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Neighbour {
+    vouched: PackSet,
+    is_full: bool,
+    heard_at: Millis,
+    lot: Lot,
+}
+
+/// Of the stations that could have a pack's third copy, the highest should. It is the same for a whole
+/// series, which keeps the sets small.
+fn claim(pack: PackId, node: NodeId) -> u64 {
+    digest_of(&(pack.start, pack.seq / SERIES_PACKS, node))
+}
+
+impl Thirds {
+    pub fn new(fleet: &Fleet) -> Self {
+        Self { are_made: fleet.makes_third_copies(), ..Self::default() }
+    }
+
+    fn is_on(&self, cx: &Context) -> bool {
+        self.are_made && cx.fleet.is_station(cx.me)
+    }
+
+    /// Takes in the tokens of a stored pack. One that only waits to be deleted is `done`.
+    pub fn note(&mut self, cx: &Context, pack: PackId, cell: Option<&PackCell>, is_done: bool) {
+        if !self.is_on(cx) {
+            return;
+        }
+        let cell = cell.filter(|cell| !is_done && !cell.is_released_or_spent() && !cell.released);
+        let set = cell.and_then(|cell| {
+            if !cell.kept_by(cx.me) {
+                return Some(None);
+            }
+            cell.keepers().find(|&it| it != cx.me && cx.fleet.is_station(it)).map(Some)
+        });
+        match set {
+            Some(set) if self.set_of(set).contains(pack) => {}
+            _ => {
+                self.unfile(pack);
+                self.is_stale |= set.is_some_and(|set| self.set_of(set).insert(pack));
+            }
+        }
+    }
+
+    fn set_of(&mut self, other_keeper: Option<NodeId>) -> &mut PackSet {
+        other_keeper.map_or(&mut self.cached, |node| self.kept.entry(node).or_default())
+    }
+
+    fn unfile(&mut self, pack: PackId) {
+        self.is_stale |= self.kept.values_mut().chain([&mut self.cached]).any(|it| it.remove(pack));
+    }
+
+    /// The pack has left the shelf.
+    pub fn forget(&mut self, pack: PackId, bytes: u64) {
+        self.unfile(pack);
+        self.counted.forget(pack, bytes);
+    }
+
+    /// Packs were stowed, or some node has gone missing or come back.
+    pub fn doubt(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Adds what planners are told.
+    pub fn report(&self, figures: Figures) -> Figures {
+        let figures = figures.with(Figure::BareBytes, self.bare_bytes);
+        figures.with(Figure::ThirdsHindrance, self.hindrance.map(|it| it as u64))
+    }
+
+    /// Of a copy that this node does not keep. Where two stations cache a pack, both agree that one has
+    /// the third copy: one that has it anyway, as a destination does, or else by their claims.
+    pub fn worth(&self, cx: &Context, pack: PackId, cell: &PackCell, is_results: bool) -> Worth {
+        let standing = |node| (cell.arrival(node) == Some(Arrived::Here), claim(pack, node));
+        let has_third = |(&node, it): (&NodeId, &Neighbour)| {
+            !cell.kept_by(node)
+                && it.vouched.contains(pack)
+                && !cx.suspects.is_suspect(node)
+                && standing(node) > standing(cx.me)
+        };
+        match is_results {
+            _ if !self.cached.contains(pack) || self.neighbours.iter().any(has_third) => {
+                Worth::Cache
+            }
+            true => Worth::ThirdOfResults,
+            false => Worth::ThirdOfRaw,
+        }
+    }
+
+    pub fn hear(&mut self, cx: &Context, from: NodeId, added: &PackSet, gone: Option<&PackSet>) {
+        if self.is_on(cx) && cx.fleet.is_station(from) {
+            let vouched = &mut self.neighbours.entry(from).or_default().vouched;
+            *vouched = gone.map(|gone| vouched.without(gone)).unwrap_or_default().with(added);
+            self.is_stale = true;
+            // A contact may be short, and must not be spent on what was last heard.
+            if gone.is_none() {
+                self.next_review = 0;
+            }
+        }
+    }
+
+    pub fn hear_room(&mut self, from: NodeId, figures: &Figures, now: Millis) {
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            let is_full = figures.get(Figure::RoomForThirds).is_none();
+            self.is_stale |= std::mem::replace(&mut neighbour.is_full, is_full) != is_full;
+            self.is_stale |= !self.doubtful.0.is_empty();
+            neighbour.heard_at = now;
+        }
+    }
+
+    /// The stations that the node meets, and that are not missed.
+    fn stations_around(&self, cx: &Context, node: NodeId) -> BTreeSet<NodeId> {
+        let met = cx.ledger.profile(node).into_iter().flat_map(|it| &it.value.neighbours);
+        let met = met.filter(|&&(_, minutes)| Millis::from(minutes) * MINUTE <= cx.fleet.silence);
+        let heard = self.neighbours.keys().filter(|_| node == cx.me);
+        let nodes = met.map(|(node, _)| node).chain(heard).copied();
+        nodes.filter(|&it| cx.fleet.is_station(it) && !cx.suspects.is_suspect(it)).collect()
+    }
+
+    /// Those that could take third copies of what rests here and on the `other` keeper.
+    fn takers_beside(&self, cx: &Context, other: NodeId) -> Result<Vec<NodeId>, Hindrance> {
+        let mut takers = &self.stations_around(cx, cx.me) | &self.stations_around(cx, other);
+        takers.retain(|&node| node != cx.me && node != other);
+        if takers.is_empty() {
+            return Err(Hindrance::Nodes);
+        }
+        takers.retain(|node| self.neighbours.get(node).is_none_or(|it| !it.is_full));
+        // A node follows the tokens of every pack that it has, and one of this basin does so anyway.
+        let basin = |node| &cx.fleet.place(node).basin;
+        let is_local = |node: &NodeId| [cx.me, other].map(basin).contains(&basin(*node));
+        if takers.iter().any(is_local) {
+            takers.retain(is_local);
+        }
+        if takers.is_empty() { Err(Hindrance::Room) } else { Ok(Vec::from_iter(takers)) }
+    }
+
+    /// Finds the bare packs, and who could take them. Gives those that this node counts, and vouches for.
+    fn survey(&mut self, cx: &Context) -> (PackSet, PackSet) {
+        let (mut all_bare, mut counted) = (PackSet::default(), PackSet::default());
+        let mut vouched = self.cached.clone();
+        (self.takers, self.hindrance) = Default::default();
+        self.kept.retain(|_, kept| !kept.is_empty());
+        for (&other, kept) in &self.kept {
+            let takers = self.takers_beside(cx, other);
+            let (mut bare, is_missed) = (kept.clone(), cx.suspects.is_suspect(other));
+            // The other keeper's word is second hand. Passed on, it could go round for ever.
+            for (&node, it) in self.neighbours.iter().filter(|&(&node, _)| node != other) {
+                if !is_missed && !cx.suspects.is_suspect(node) {
+                    bare = bare.without(&it.vouched);
+                }
+            }
+            vouched = vouched.with(&kept.without(&bare));
+            if let Some(it) = self.neighbours.get(&other).filter(|_| !is_missed) {
+                bare = bare.without(&it.vouched);
+            }
+            match takers {
+                _ if bare.is_empty() => continue,
+                Ok(_) if is_missed => {}
+                Ok(takers) => _ = self.takers.insert(other, takers),
+                Err(hindrance) => self.hindrance = self.hindrance.max(Some(hindrance)),
+            }
+            if is_missed || cx.me < other {
+                counted = counted.with(&bare);
+            }
+            all_bare = all_bare.with(&bare);
+        }
+        self.bare = all_bare;
+        (counted, vouched)
+    }
+
+    /// A former keeper still has the pack, and says so only at its next review. Nor does a start know
+    /// of any copy until it is told.
+    fn settle_doubts(&mut self, cx: &Context) {
+        let (doubtful, since) = &self.doubtful;
+        let matters = |node| self.takers.iter().any(|it| it.0 == node || it.1.contains(node));
+        let has_spoken =
+            |node| self.neighbours.get(node).is_some_and(|it| it.heard_at > since + LONGEST_REST);
+        let around = self.stations_around(cx, cx.me);
+        let mut surely_bare = self.surely_bare.within(&self.bare);
+        let doubtful = doubtful.within(&self.bare);
+        self.doubtful =
+            if doubtful.is_empty() || around.iter().all(|it| !matters(it) || has_spoken(it)) {
+                surely_bare = surely_bare.with(&doubtful);
+                (self.bare.without(&surely_bare), cx.now)
+            } else {
+                (doubtful, *since)
+            };
+        self.surely_bare = surely_bare;
+    }
+
+    fn age(&mut self, cx: &Context) {
+        (self.aged, self.late) = (self.aged.within(&self.bare), self.late.within(&self.bare));
+        let patience = cx.fleet.silence / PATIENCE_SHARE;
+        if self.next_ageing <= cx.now {
+            self.late = std::mem::replace(&mut self.aged, self.bare.clone());
+            self.next_ageing = cx.now + patience;
+        }
+        self.is_informed |= patience <= cx.now
+            || self.stations_around(cx, cx.me).iter().all(|it| self.neighbours.contains_key(it));
+        let is_late = Some(Hindrance::Links).filter(|_| !self.late.is_empty());
+        self.hindrance = self.hindrance.max(is_late).filter(|_| self.is_informed);
+    }
+}
+
+impl Storage {
+    pub fn thirds(&self) -> &Thirds {
+        &self.custody.thirds
+    }
+
+    pub fn thirds_mut(&mut self) -> &mut Thirds {
+        &mut self.custody.thirds
+    }
+
+    /// The room that no other copy has, down to well above where stowed cache begins to go.
+    pub fn room_for_thirds(&self, cx: &Context) -> u64 {
+        let caching = self.incoming.values().filter(|it| it.is_cache).map(|it| it.bytes).sum();
+        let margins = self.room_margin(cx) * 3 / 2 + self.file_system_margin(cx).unwrap_or(0);
+        let taken = [self.custody.spare_bytes, self.reclaimable_bytes(), caching, margins];
+        taken.into_iter().fold(self.room_at_hand(cx, Tenant::Guest), u64::saturating_sub)
+    }
+
+    /// What this node tells a peer of third copies with its load.
+    pub fn tell_of_thirds(&self, cx: &Context, peer: NodeId, figures: Figures) -> Figures {
+        let takes = self.thirds().is_on(cx) && cx.fleet.is_station(peer);
+        let is_ample = |&room: &u64| room >= self.capacity(cx) / SLIVER_SHARE;
+        let room = takes.then(|| self.room_for_thirds(cx)).filter(is_ample);
+        self.thirds().report(figures).with(Figure::RoomForThirds, room)
+    }
+}
+
+impl StorageMut<'_> {
+    /// Tells a station all that this node vouches for, once their session is level. Only changes follow.
+    pub fn vouch_to(&mut self, peer: NodeId) {
+        let thirds = self.storage.thirds();
+        if thirds.is_on(self.cx) && self.cx.fleet.is_station(peer) {
+            self.cx.send(peer, Message::Vouch { added: thirds.vouched.clone(), gone: None });
+        }
+    }
+
+    /// Tells whether the [`Hindrance`] has changed.
+    pub fn review_thirds_in_time(&mut self) -> bool {
+        let Storage { custody, shelf, stowing, .. } = &mut *self.storage;
+        let (thirds, cx) = (&mut custody.thirds, &mut *self.cx);
+        let is_wanted = thirds.is_on(cx) && (thirds.is_stale || thirds.next_ageing <= cx.now);
+        if !is_wanted || !cx.is_due(thirds.next_review) {
+            return false;
+        }
+        let earlier = thirds.hindrance;
+        let (counted, vouched) = thirds.survey(cx);
+        thirds.settle_doubts(cx);
+        thirds.age(cx);
+
+        let (added, gone) = (vouched.without(&thirds.vouched), thirds.vouched.without(&vouched));
+        thirds.vouched = vouched;
+        for (&id, peer) in self.transport.peers() {
+            if peer.level && cx.fleet.is_station(id) && !(added.is_empty() && gone.is_empty()) {
+                cx.send(id, Message::Vouch { added: added.clone(), gone: Some(gone.clone()) });
+            }
+        }
+
+        let mut stowed_cache = std::mem::take(&mut shelf.stowed.cache);
+        let (size, most) = (|pack| shelf.size(pack), cx.limits.turn_items);
+        let is_counted = !thirds.is_informed || thirds.counted.approach(&counted, size, most);
+        if thirds.is_informed && is_counted {
+            thirds.bare_bytes = Some(thirds.counted.bytes());
+        }
+        let deletable = stowing.cached.within(&shelf.stowed.inventory.packs);
+        thirds.is_stale = !(stowed_cache.approach(&deletable, size, most) && is_counted);
+        shelf.stowed.cache = stowed_cache;
+
+        let entries: usize =
+            thirds.kept.values().chain([&thirds.cached]).map(PackSet::entries).sum();
+        let rest = (entries as Millis * REST_AN_ENTRY).clamp(LEAST_REST, LONGEST_REST);
+        thirds.next_review = cx.now + if thirds.is_stale { TURN_GAP } else { rest };
+        if thirds.is_stale {
+            cx.wake_at(thirds.next_review);
+        }
+        for neighbour in thirds.neighbours.values_mut() {
+            neighbour.lot.end_rest();
+        }
+        let has_changed = thirds.hindrance != earlier;
+        self.evict_fourth_copies();
+        has_changed
+    }
+}

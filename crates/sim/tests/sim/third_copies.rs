@@ -1,0 +1,216 @@
+//! What rests on two landers or archives is also cached on a third, while that costs nothing.
+
+use corvid_core::figures::ThirdsHindrance;
+use corvid_core::fleet::Role;
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::Inspector;
+use corvid_core::time::{HOUR, MINUTE, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+const FRAMES: usize = 20;
+const MESHES: &str = "[[tasks]]\nname = 'mesh/{i}'\neach = { i = '0..19' }\nkind = 'work'\n\
+    inputs = ['raw/{i}']\nruntime = '60s'\noutput_size = '1 MB'\ndeadline = '10h'\n";
+
+fn look(world: &Simulation, node: NodeId) -> Inspector<'_> {
+    world.node(node).expect("it is up").inspect(0)
+}
+
+fn stations(world: &Simulation) -> Vec<NodeId> {
+    let fleet = &world.scenario().fleet;
+    fleet.ids().filter(|&it| fleet.role(it) > Role::Rover).collect()
+}
+
+fn names(prefix: &str) -> impl Iterator<Item = String> {
+    (0..FRAMES).map(move |i| format!("{prefix}/{i}"))
+}
+
+/// The landers and archives that have the dataset.
+fn holders(world: &Simulation, name: &str) -> Vec<NodeId> {
+    let packs = world.audit().packs_of(name);
+    let has = |node: &NodeId| packs.iter().any(|&it| world.audit().holders(it).contains(node));
+    stations(world).into_iter().filter(has).collect()
+}
+
+fn all_have(world: &Simulation, prefix: &str, copies: usize) -> bool {
+    names(prefix).all(|name| holders(world, &name).len() == copies)
+}
+
+/// What the node would tell a planner: the bytes without a third copy, and the gravest reason.
+fn told(world: &Simulation, node: NodeId) -> (Option<u64>, Option<ThirdsHindrance>) {
+    let all = look(world, node).bare_data();
+    (all.iter().map(|it| it.bytes).sum(), all.iter().filter_map(|it| it.hindrance).max())
+}
+
+/// A rover puts its frames, and meets only the first lander.
+fn with_frames(script: Script) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let mut world = script.start();
+    let [rover, first] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, first, FAST);
+    names("raw").try_for_each(|name| world.put_now(rover, &name, 40 * MB))?;
+    Ok(world)
+}
+
+/// The same, with all landers and archives in touch for long enough to have stowed everything.
+fn at_rest(script: Script) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let mut world = with_frames(script)?;
+    world.connect_all(&stations(&world), FAST);
+    world.run_for(SOL / 2)?;
+    Ok(world)
+}
+
+fn landers(count: u32) -> Script {
+    Script::new().rovers(1, "64 GB").landers(count)
+}
+
+#[test]
+fn raw_data_and_results_outlive_any_two_landers_and_their_rover() -> Outcome {
+    for survivor in 0..3 {
+        let mut world = at_rest(landers(3).submit("lander-1", MESHES))?;
+        let survivor = stations(&world)[survivor];
+        assert_eq!(told(&world, survivor), (Some(0), None));
+        for node in world.scenario().fleet.ids().filter(|&it| it != survivor) {
+            world.inject(node, FaultKind::Destroy);
+        }
+        world.run_for(3 * SOL)?;
+        for name in names("raw").chain(names("mesh")) {
+            assert!(look(&world, survivor).choose(&name, None).is_ok(), "{name}");
+        }
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_wiped_landers_get_everything_back_from_the_third() -> Outcome {
+    for survivor in 0..3 {
+        let mut world = at_rest(landers(3))?;
+        let ([rover, first], mut lost) = (world.ids(["rover-1", "lander-1"]), stations(&world));
+        world.cut(rover, first);
+        lost.remove(survivor);
+        for node in lost {
+            world.inject(node, FaultKind::Wipe { lasting: MINUTE });
+        }
+        assert!(all_have(&world, "raw", 1));
+        assert!(world.wait_for(HOUR, |world| all_have(world, "raw", 3))?);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_third_copy_that_is_wiped_or_rots_is_made_again() -> Outcome {
+    for fault in [FaultKind::Wipe { lasting: MINUTE }, FaultKind::Rot { share: 1.0 }] {
+        let mut world = with_frames(landers(3))?;
+        let [first, second, third] = world.ids(["lander-1", "lander-2", "lander-3"]);
+        world.connect(first, second, FAST);
+        world.run_for(HOUR)?;
+        // The first keeper knows of the third copies only from the second.
+        world.connect(second, third, FAST);
+        world.run_for(SOL / 2)?;
+        assert!(all_have(&world, "raw", 3));
+        assert_eq!(told(&world, first), (Some(0), None));
+        world.inject(third, fault);
+        assert!(all_have(&world, "raw", 2));
+        assert!(world.wait_for(7 * HOUR, |world| all_have(world, "raw", 3))?, "{fault:?}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_pack_gets_a_fourth_copy_even_after_restarts() -> Outcome {
+    for script in [landers(5), landers(3).nodes("archive", 1, "storage = '1 PB'\nslots = 0")] {
+        let mut world = script.start();
+        let ([rover, first, second], all) =
+            (world.ids(["rover-1", "lander-1", "lander-2"]), stations(&world));
+        world.connect_all(&all, FAST);
+        world.run_for(SOL / 2)?;
+        world.cut_all(&all);
+        world.connect_all(&[rover, first, second], FAST);
+        names("raw").try_for_each(|name| world.put_now(rover, &name, 40 * MB))?;
+        assert!(world.wait_for(HOUR, |world| all_have(world, "raw", 2))?);
+        world.cut_all(&[rover, first, second]);
+        world.run_for(MINUTE)?;
+        world.connect_all(&all, FAST);
+        world.run_for(SOL / 2)?;
+        assert!(all_have(&world, "raw", 3));
+        let payload = world.payload_bytes();
+        for node in stations(&world) {
+            world.inject(node, FaultKind::Crash { lasting: MINUTE });
+        }
+        world.run_for(2 * SOL)?;
+        assert_eq!(world.payload_bytes(), payload);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_release_deletes_the_third_copy_too() -> Outcome {
+    let release = "[[release]]\nat = '1 sol'\nnode = 'lander-1'\nprefix = 'raw/'";
+    let mut world = at_rest(landers(3).with(release))?;
+    assert!(all_have(&world, "raw", 3));
+    world.run_until(SOL + 3 * HOUR)?;
+    assert!(all_have(&world, "raw", 0));
+    assert_eq!(told(&world, stations(&world)[0]), (Some(0), None));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_planner_is_told_how_much_has_no_third_copy_and_why() -> Outcome {
+    let mut world = with_frames(landers(3))?;
+    let [rover, first, second, third] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    let all = Some(FRAMES as u64 * 40 * MB);
+    world.connect(first, second, FAST);
+    world.run_for(4 * HOUR)?;
+    assert_eq!(told(&world, rover).1, Some(ThirdsHindrance::Nodes));
+    // The rover has not heard of the third lander at all.
+    assert_eq!(look(&world, rover).bare_data()[0].bytes, all);
+    // One frame in nine hours.
+    world.connect(second, third, 10_000);
+    world.run_for(SOL + HOUR)?;
+    let (bytes, hindrance) = told(&world, first);
+    assert!(bytes > Some(0) && bytes < all, "{bytes:?}");
+    assert_eq!(hindrance, Some(ThirdsHindrance::Links));
+    world.connect(first, third, FAST);
+    assert!(world.wait_for(4 * HOUR, |world| told(world, rover) == (Some(0), None))?);
+    audited(world);
+    Ok(())
+}
+
+/// Gives a frame every ten minutes to a rover that meets the three landers in turn, until it refuses one.
+fn fill(settings: &str) -> Result<(Simulation, usize), Box<dyn std::error::Error>> {
+    let script = Script::new().settings(settings).rovers(1, "400 MB");
+    let mut world = script.nodes("lander", 3, "storage = '4 GB'\nslots = 0").start();
+    let ([rover], all) = (world.ids(["rover-1"]), stations(&world));
+    world.connect_all(&all, FAST);
+    let mut taken = 0;
+    while world.put_now(rover, &format!("raw/{taken}"), 40 * MB).is_ok() {
+        world.connect(rover, all[taken % 3], FAST);
+        world.run_for(9 * MINUTE)?;
+        world.cut(rover, all[taken % 3]);
+        world.run_for(MINUTE)?;
+        taken += 1;
+        if taken == 70 {
+            let copies = (0..taken - 2).map(|i| holders(&world, &format!("raw/{i}")).len());
+            assert_eq!(copies.min(), Some(if settings.is_empty() { 3 } else { 2 }));
+        }
+    }
+    Ok((world, taken))
+}
+
+#[test]
+fn third_copies_give_way_to_every_frame_and_the_planner_is_warned() -> Outcome {
+    let ((with, taken), (without, usual)) = (fill("")?, fill("third_copies = false")?);
+    assert!(taken >= usual && usual > 130, "{taken} against {usual}");
+    assert_eq!(told(&with, stations(&with)[0]).1, Some(ThirdsHindrance::Room));
+    // No copy is made only to be deleted for the next.
+    let most = without.payload_bytes() + 3 * 4_000 * MB / 3;
+    assert!(with.payload_bytes() < most, "{}", with.payload_bytes());
+    audited(with);
+    Ok(())
+}
