@@ -6,6 +6,7 @@ tests:
     input_series:
       - { series: 'up{job="corvid"}', values: 1x100 0x100 }
       - { series: corvid_lost_packs, values: 0x100 2x100 }
+      - { series: corvid_third_copies_hindered, values: 0x100 1x100 }
       - { series: corvid_room_bytes, values: 10x100 4x100 }
       - { series: corvid_storage_bytes, values: 100x201 }
       - { series: corvid_node_runway_seconds, values: 1e12x100 9x100 }
@@ -16,7 +17,7 @@ tests:
       - { series: corvid_rotten_packs_total, values: 0x150 1x50 }
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 99m, exp_samples: [] }
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 190m, exp_samples: [{ value: 9 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 190m, exp_samples: [{ value: 10 }] }
   - name: A plan that is first heard of with late and flagged tasks alerts for an hour
     interval: 1m
     input_series:

@@ -17,6 +17,11 @@ groups:
         expr: corvid_lost_packs > 0
         annotations:
           summary: "{{ $value }} packs went with retired nodes. See `corvid nodes`."
+      - alert: CorvidNoThirdCopies
+        expr: corvid_third_copies_hindered > 0
+        for: 1h
+        annotations:
+          summary: "Some data would be lost with two landers or archives. See `corvid status`."
       - alert: CorvidRoomLow
         expr: corvid_room_bytes < corvid_storage_bytes / 20
         for: 15m

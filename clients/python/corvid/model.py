@@ -448,6 +448,17 @@ class SoleKeeper(TypedDict):
     packs: int
 
 
+class TeamPacks(TypedDict):
+    team: str
+    packs: int
+
+
+class ThirdCopies(TypedDict):
+    lacking_bytes: int | None
+    uncounted: list[str]
+    warning: str | None
+
+
 class Unsaved(TypedDict):
     datasets: int
     bytes: int
@@ -455,6 +466,8 @@ class Unsaved(TypedDict):
     away: list[SoleKeeper]
     lost: list[SoleKeeper]
     regional: bool
+    teams: list[TeamPacks]
+    third_copies: ThirdCopies | None
 
 
 class Forecast(TypedDict):

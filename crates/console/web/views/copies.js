@@ -1,4 +1,4 @@
-// Data that the loss of one node would destroy.
+// Data that the loss of one node would destroy, or of two.
 
 import { h } from "../dom.js";
 import {
@@ -17,10 +17,11 @@ import {
 import { REGIONAL, count, digits, size } from "../words.js";
 
 export async function copiesView(source, { prefix, after }) {
-  const [{ keepers, away, lost, datasets, bytes, regional }, page] = await Promise.all([
+  const [unsaved, page] = await Promise.all([
     source.view("unsaved"),
     source.live && fullPage(source, "datasets", { unsaved: true, prefix, after }),
   ]);
+  const { keepers, away, lost, datasets, bytes, regional, teams = [], third_copies } = unsaved;
   const byKeeper = (rows) => [
     ["Node", ({ keeper }) => peer(keeper)],
     [">Packs", ({ packs }) => digits(packs)],
@@ -69,6 +70,19 @@ export async function copiesView(source, { prefix, after }) {
         away.length > PAGE_ROWS &&
           h("p.note", `and ${count(away.length - PAGE_ROWS, "more node")}, heard of more lately`),
       ),
+    third_copies && thirdCopies(third_copies),
+    teams.length > 0 &&
+      card(
+        "Within one team",
+        "So many packs are saved, but only on the rovers of one team.",
+        table(
+          [
+            ["Team", ({ team }) => team],
+            [">Packs", ({ packs }) => digits(packs)],
+          ],
+          teams.slice(0, PAGE_ROWS),
+        ),
+      ),
     page &&
       card(
         "On this node",
@@ -80,4 +94,15 @@ export async function copiesView(source, { prefix, after }) {
         pager(page.next),
       ),
   ];
+}
+
+function thirdCopies({ lacking_bytes, uncounted, warning }) {
+  const lacking = lacking_bytes ? `${size(lacking_bytes)} has none.` : "None is known to lack one.";
+  return card(
+    "Third copies",
+    "Data that rests on two landers or archives is also cached on a third.",
+    h("p", lacking_bytes == null ? "This fleet has under three, so no data gets one." : lacking),
+    uncounted.length > 0 && h("p.note", `This leaves out the data on ${uncounted.join(", ")}.`),
+    warning && h("p.warning", `Warning: ${warning}.`),
+  );
 }

@@ -169,6 +169,11 @@ function attention(source, plans, nodes, unsaved) {
       `${size(unsaved.bytes)} ${source.live ? "on this node" : "in all"}`,
       { link: href("copies"), alert: packs > 0 },
     ),
+    unsaved.third_copies?.warning &&
+      tile("No third copy", size(unsaved.third_copies.lacking_bytes), "of the data at rest", {
+        link: href("copies"),
+        alert: true,
+      }),
     lost > 0 &&
       tile("Lost", count(lost, "pack"), `with ${count(unsaved.lost.length, "retired node")}`, {
         link: href("copies"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use corvid_api::{
     Client, Code, Error, Figures, Holding, LatestQuery, Measured, Outlook, PlanQuery, PlanStatus,
-    Repeat, Revisions, Unread, View, ViewQuery, words,
+    Repeat, Revisions, ThirdCopies, Unread, Unsaved, View, ViewQuery, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::{show_duration, show_size};
@@ -76,12 +76,13 @@ pub fn run(args: Args) -> Outcome {
                 prospects.extend(if_here(outlook)?.map(|it| (part.name.clone(), it.total)));
             }
             let standing = client.latest_status(&query).await?.answer;
+            let copies = client.unsaved(&ViewQuery { stale }).await?.answer.third_copies;
             output.view(
                 &View { as_of, answer: Report { status, outlook, measured, unread, revisions } },
                 |text, report| {
                     describe(text, &standing);
                     let warnings = report.unread.iter().flat_map(|it| [it.warning(), it.caveat()]);
-                    for warning in warnings.flatten() {
+                    for warning in warnings.chain(copies.map(|it| it.warning)).flatten() {
                         text.field("warning", warning);
                     }
                     if let Some(revisions) = &report.revisions {
@@ -125,7 +126,8 @@ pub fn run(args: Args) -> Outcome {
                 let count = found?.map_or(0, |it| it.count());
                 notes.extend((count > 0).then(|| (&plan.plan, format!("; {count} unread"))));
             }
-            output.view(&view, |text, plans| {
+            let copies = client.unsaved(&ViewQuery { stale }).await?.answer;
+            let shown = output.view(&view, |text, plans| {
                 text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
                 for plan in plans {
                     let due = plan.due_in_s.map_or("-".to_owned(), output::due);
@@ -133,9 +135,44 @@ pub fn run(args: Args) -> Outcome {
                         progress(plan) + notes.get(&plan.plan).map_or("", String::as_str);
                     text.row([&plan.name, &plan.plan, &plan.tasks.to_string(), &due, &progress]);
                 }
-            })
+            });
+            for line in exposure(copies) {
+                output.note(line);
+            }
+            shown
         }
     })
+}
+
+/// What two losses could destroy.
+fn exposure(Unsaved { teams, third_copies, .. }: Unsaved) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(ThirdCopies { lacking_bytes, uncounted, warning }) = third_copies {
+        let some = |nodes: &[String]| words::some_of(nodes.iter(), HOLDERS_SHOWN);
+        lines.push(match (lacking_bytes, &uncounted[..]) {
+            (None, _) => {
+                "No data gets a third copy, as that takes three landers or archives.".into()
+            }
+            (Some(0), []) => "All data at rest has a third copy.".into(),
+            (Some(bytes), []) => format!("{} at rest has no third copy.", show_size(bytes)),
+            (Some(bytes), nodes) => format!(
+                "{} at rest has no third copy, not counting that on {}.",
+                show_size(bytes),
+                some(nodes)
+            ),
+        });
+        lines.extend(warning.map(|it| format!("warning: {it}")));
+    }
+    if !teams.is_empty() {
+        let each = Vec::from_iter(
+            teams.iter().map(|it| format!("{} in {}", words::count(it.packs, "pack"), it.team)),
+        );
+        lines.push(format!(
+            "Saved within one team alone: {}.",
+            words::some_of(each.iter(), HOLDERS_SHOWN)
+        ));
+    }
+    lines
 }
 
 async fn unread(client: &Client, plan: &PlanStatus, stale: bool) -> Result<Option<Unread>, Error> {

@@ -57,6 +57,60 @@ fn data_that_left_for_two_keepers_is_lost_only_with_both() {
 }
 
 #[test]
+fn what_rests_on_two_landers_outlives_both_their_folders_and_its_rover() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'r1'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1\n\
+         [[node]]\nname = 'l{1..3}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 0\n",
+    );
+    basin.fleet.node("l3").kill();
+    let lacking = || {
+        let metrics = basin.http("GET /metrics", Some(&basin.credential("r1")), b"").1;
+        let bytes = metrics.lines().find_map(|it| it.strip_prefix("corvid_no_third_copy_bytes "));
+        bytes.unwrap().parse::<u64>().unwrap()
+    };
+    basin.put("r1", "raw", "a frame");
+    basin.until("l1", "status", |ran| ran.mentions("7 B at rest has no third copy"));
+    basin.submit("l1", "sol", &[("t", "copy", "inputs = ['raw']")]).exits(0);
+    basin.until("l1", "get t", |ran| ran.code == 0 && lacking() >= 14);
+
+    basin.fleet.node("r1").wipe().unwrap();
+    basin.restart("l3");
+    basin.until("l1", "status", |ran| ran.mentions("All data at rest has a third copy"));
+    for lander in ["l1", "l2"] {
+        basin.fleet.node(lander).wipe().unwrap();
+    }
+    basin.restart("l1");
+    basin.restart("l2");
+    for (lander, name) in [("l1", "raw"), ("l2", "raw"), ("l1", "t"), ("l2", "t")] {
+        basin.until(lander, "ls --json", |ran| ran.code == 0 && ran.names().contains(&name.into()));
+        basin.run(lander, &format!("get {name}")).exits(0).says("a frame");
+    }
+}
+
+#[test]
+fn a_planner_is_told_what_two_losses_could_destroy() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1\nteam = 'north'\n\
+         [[node]]\nname = 'l{1..3}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 0\n",
+    );
+    for lander in ["l1", "l2", "l3"] {
+        basin.fleet.node(lander).kill();
+    }
+    basin.exec("r1", &["put", "raw", "-", "--wait"], b"a frame").exits(0);
+    basin.run("r1", "status").says("Saved within one team alone: 1 pack in north.");
+    let metrics = || basin.http("GET /metrics", Some(&basin.credential("r1")), b"").1;
+    assert!(metrics().contains("corvid_one_team_packs{team=\"north\"} 1\n"));
+
+    basin.restart("l1");
+    basin.restart("l2");
+    basin.run("r1", "retire l3 --linked").exits(0);
+    let warning = "gets no third copy, as no other lander or archive is in reach";
+    let is_told = |ran: &Ran| ran.mentions("7 B at rest has no third") && ran.mentions(warning);
+    assert!(!basin.until("r1", "status", is_told).mentions("one team"));
+    assert!(metrics().contains("corvid_third_copies_hindered 1\n"));
+}
+
+#[test]
 fn a_dry_run_counts_what_the_cancel_would_change() {
     let basin = Basin::of(3);
     basin.isolate("r1");

@@ -7,15 +7,18 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{
-    Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SavedElsewhere, SoleKeeper, Unsaved,
-    View, ViewQuery,
+    Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SavedElsewhere, SoleKeeper,
+    TeamPacks, ThirdCopies, Unsaved, View, ViewQuery, words,
 };
+use corvid_core::figures::ThirdsHindrance;
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::{Catalog, Filter, Inspector, Shortfalls, Trail};
 
 use super::Api;
 use super::extract::{self, Posted, Query};
 use super::view::{self, Answer};
+
+const KEEPERS_NAMED: usize = 5;
 
 /// List the datasets on this node, by name
 #[utoipa::path(get, path = "/v1/datasets", params(DatasetsQuery), responses((status = 200, body = View<Page<Dataset>>)))]
@@ -86,7 +89,30 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
     })
 }
 
-/// Count the data of which only one copy is known, here and on other nodes, and that which is lost
+pub fn third_copies(node: &Inspector) -> ThirdCopies {
+    let (all, is_counted) = (node.bare_data(), node.fleet().makes_third_copies());
+    let name = |id| node.fleet().node(id).name.clone();
+    let gravest = all.iter().filter_map(|it| it.hindrance).max();
+    let warning = gravest.map(|gravest| {
+        let keepers = all.iter().filter(|it| it.hindrance == Some(gravest)).map(|it| name(it.keeper));
+        let cause = match gravest {
+            ThirdsHindrance::Links => "waits long for a third copy, as the links are too few or too slow",
+            ThirdsHindrance::Nodes => "gets no third copy, as no other lander or archive is in reach",
+            ThirdsHindrance::Room => {
+                "gets no third copy, as no other lander or archive has room; release data, and retire lost nodes"
+            }
+        };
+        format!("data on {} {cause}", words::some_of(Vec::from_iter(keepers).iter(), KEEPERS_NAMED))
+    });
+    ThirdCopies {
+        lacking_bytes: is_counted
+            .then(|| all.iter().filter_map(|it| it.bytes).fold(0, u64::saturating_add)),
+        uncounted: all.iter().filter(|it| it.bytes.is_none()).map(|it| name(it.keeper)).collect(),
+        warning,
+    }
+}
+
+/// Count the data of which only one copy is known, that which is lost, and that which has no third copy
 #[utoipa::path(get, path = "/v1/unsaved", params(ViewQuery), responses((status = 200, body = View<Unsaved>)))]
 pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> Answer<Unsaved> {
     let take = |node: &Inspector| {
@@ -99,7 +125,13 @@ pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> 
         let Shortfalls { sole, away, lost, is_regional: regional } = node.shortfalls();
         let [keepers, mut away, lost] = [sole, away, lost].map(most_first);
         away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
-        Ok((node.catalog(), Unsaved { keepers, away, lost, regional, ..Unsaved::default() }))
+        let team = |(team, packs): (&str, _)| TeamPacks { team: team.into(), packs };
+        let mut teams = Vec::from_iter(node.packs_within_teams().into_iter().map(team));
+        teams.sort_by_key(|it| Reverse(it.packs));
+        let third_copies = node.fleet().third_copies.then(|| third_copies(node));
+        let counts =
+            Unsaved { keepers, away, lost, regional, teams, third_copies, ..Unsaved::default() };
+        Ok((node.catalog(), counts))
     };
     let count = |(catalog, unsaved): (Catalog, _), _: &_| {
         let (datasets, bytes) = catalog.unsaved();

@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use corvid_api::{PlanStatus, TaskState};
+use corvid_api::{PlanStatus, TaskState, ThirdCopies};
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::Millis;
@@ -96,8 +96,27 @@ fn of_node(node: &Inspector) -> Page {
         "Packs whose keepers are all retired.",
         node.lost_packs().values().sum::<u32>(),
     );
+    add_exposure(&mut page, node);
     add_nodes(&mut page, node);
     page
+}
+
+/// What two losses could destroy.
+fn add_exposure(page: &mut Page, node: &Inspector) {
+    let ThirdCopies { lacking_bytes, warning, .. } = super::datasets::third_copies(node);
+    if let Some(bytes) = lacking_bytes {
+        page.gauge(
+            "no_third_copy_bytes",
+            "Data that rests on only two landers or archives.",
+            bytes,
+        );
+        let help = "1 while data stays without a third copy, for lack of room, nodes or links.";
+        page.gauge("third_copies_hindered", help, u8::from(warning.is_some()));
+    }
+    page.family("one_team_packs", "gauge", "Saved packs that only one team's rovers keep.");
+    for (team, packs) in node.packs_within_teams() {
+        page.sample("one_team_packs", &[("team", team)], packs);
+    }
 }
 
 /// What this node knows of the whole fleet, since a rover that is out of reach cannot be scraped.

@@ -121,6 +121,28 @@ pub struct Unsaved {
     /// The fleet has over 128 nodes, so the lists may leave out the packs of distant basins.
     #[serde(default)]
     pub regional: bool,
+    /// The saved packs of which both keepers are rovers of one team, most first.
+    #[serde(default)]
+    pub teams: Vec<TeamPacks>,
+    /// Absent if the fleet file turns them off.
+    pub third_copies: Option<ThirdCopies>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TeamPacks {
+    pub team: String,
+    pub packs: u32,
+}
+
+/// What the loss of two landers or archives could destroy, by the latest word from each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ThirdCopies {
+    /// The data that rests on two of them, and on no third. Absent in a fleet that never had three.
+    pub lacking_bytes: Option<u64>,
+    /// Those whose share that leaves out, because they have yet to tell it.
+    pub uncounted: Vec<String>,
+    /// Why data stays without a third copy, if it does.
+    pub warning: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
