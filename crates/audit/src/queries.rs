@@ -17,6 +17,26 @@ impl Auditor {
         self.saved.unrepaired(&self.copies)
     }
 
+    /// The saved packs that are on some of these nodes, but on fewer than `copies` of them. It leaves out
+    /// those that are released, or have rot that has yet to be found.
+    pub fn short_of_copies(&self, among: &[NodeId], copies: usize) -> Vec<PackId> {
+        let is_short = |&pack: &PackId| {
+            let held = self.holders(pack).iter().filter(|it| among.contains(it)).count();
+            (1..copies).contains(&held)
+                && !self.is_released(pack)
+                && self.copies.of(pack).is_some_and(|it| it.rotten.is_empty())
+        };
+        let mut packs = Vec::from_iter(self.saved.packs().filter(is_short));
+        packs.sort_unstable();
+        packs
+    }
+
+    /// Whether these nodes have all the good copies of any saved pack.
+    pub fn have_last_copies(&self, nodes: &[NodeId]) -> bool {
+        let mut holders = self.saved.packs().map(|pack| self.holders(pack));
+        holders.any(|all| !all.is_empty() && all.iter().all(|it| nodes.contains(it)))
+    }
+
     /// The nodes that have the whole pack intact.
     pub fn holders(&self, pack: PackId) -> &[NodeId] {
         self.copies.of(pack).map_or(&[], |copies| &copies.holders)

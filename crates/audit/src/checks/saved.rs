@@ -54,6 +54,11 @@ impl SavedCheck {
         packs
     }
 
+    /// In no order.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.saved.iter().copied()
+    }
+
     pub fn is_saved(&self, pack: PackId) -> bool {
         self.saved.contains(&pack)
     }

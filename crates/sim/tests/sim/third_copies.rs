@@ -214,3 +214,55 @@ fn third_copies_give_way_to_every_frame_and_the_planner_is_warned() -> Outcome {
     audited(with);
     Ok(())
 }
+
+/// The third lander has 2 GB of third copies, which are stowed, and no other data.
+fn with_stowed_thirds(script: Script) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let script = script.rovers(1, "64 GB").nodes("lander", 3, "storage = '4 GB'\nslots = 1");
+    let mut world = with_frames(script)?;
+    let [rover, first, second] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    (0..30).try_for_each(|i| world.put_now(rover, &format!("more/{i}"), 40 * MB))?;
+    world.connect(first, second, FAST);
+    world.run_for(2 * HOUR)?;
+    world.connect_all(&stations(&world), FAST);
+    world.run_for(SOL / 2)?;
+    assert!(all_have(&world, "raw", 3));
+    assert_eq!(look(&world, stations(&world)[2]).items_in_memory(), 0);
+    Ok(world)
+}
+
+#[test]
+fn stowed_third_copies_count_as_room_also_after_a_restart() -> Outcome {
+    let mut world = with_stowed_thirds(Script::new())?;
+    let [rover, first, third] = world.ids(["rover-1", "lander-1", "lander-3"]);
+    world.inject(third, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(10 * MINUTE)?;
+    // It fits only in their place, and a rover sends nothing to a lander that tells of too little room.
+    world.cut(rover, first);
+    world.put_now(rover, "large", 3_000 * MB)?;
+    world.connect(rover, third, FAST);
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("large"))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn third_copies_of_results_go_before_those_of_raw_data() -> Outcome {
+    let meshes = MESHES.replace("'1 MB'", "'20 MB'\nnodes = ['lander-1', 'lander-2']");
+    let mut world = with_stowed_thirds(Script::new().submit("lander-2", &meshes))?;
+    let [third] = world.ids(["lander-3"]);
+    let left = |world: &Simulation, prefix| {
+        names(prefix).filter(|name| holders(world, name).contains(&third)).count()
+    };
+    assert_eq!(left(&world, "mesh"), FRAMES);
+    world.cut_all(&stations(&world));
+    for i in 0.. {
+        world.put_now(third, &format!("own/{i}"), 40 * MB)?;
+        world.run_for(15 * MINUTE)?;
+        if left(&world, "mesh") < FRAMES / 2 {
+            break;
+        }
+        assert_eq!(left(&world, "raw"), FRAMES);
+    }
+    audited(world);
+    Ok(())
+}

@@ -10,6 +10,7 @@ use crate::node::access::StorageMut;
 use crate::node::names::TooLarge;
 use crate::node::signals::Signal;
 use crate::pack::{Lineage, Manifest, SharedManifest};
+use crate::policy::Carry;
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 use crate::wire::{Holding, Message, Outcome};
@@ -125,7 +126,10 @@ impl StorageMut<'_> {
             return None;
         } else if busy || released || !well_formed {
             return Some(self.outcome_of(pack, false));
-        } else if self.would_churn(&manifest) {
+        } else if self.would_churn(&manifest)
+            || Carry::is_idle(rank)
+                && self.cx.full_size(manifest.size()) > self.storage.room_for_thirds(self.cx)
+        {
             return Some(Outcome::NotNow);
         }
         let partial = self.storage.incoming.remove(pack);

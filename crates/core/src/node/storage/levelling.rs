@@ -45,7 +45,7 @@ impl StorageMut<'_> {
         let stowed = shelf.stowed.inventory.packs.from(first).take(limits.turn_items + 1);
         let mut packs = Vec::from_iter(in_memory.chain(stowed));
         packs.sort_unstable();
-        // No room counts such a copy, though it goes once its room is needed.
+        // Its room may not count such a copy, though that goes once its room is needed.
         if cramped == [self.cx.me] && self.storage.stowed_spares(self.cx).next().is_some() {
             packs.clear();
         }

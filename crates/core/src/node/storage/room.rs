@@ -231,7 +231,7 @@ impl Storage {
     /// What a tenant can have if everything that may be deleted is.
     pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
         let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
-        stuck = stuck.saturating_sub(self.reclaimable_bytes());
+        stuck = stuck.saturating_sub(self.reclaimable_bytes() + self.shelf.stowed.cache.bytes());
         if tenant == Tenant::Instrument {
             stuck =
                 stuck.saturating_sub(self.custody.stranded_bytes + self.reclaimable().announced);
@@ -276,7 +276,7 @@ impl Storage {
         !self.custody.passing.is_empty() || self.incoming.totals().passing > 0
     }
 
-    /// The stowed packs that may be deleted. No room counts them until they are woken.
+    /// The stowed packs that may be deleted. Their room counts only in a fleet that makes third copies.
     pub(super) fn stowed_spares<'a>(
         &self,
         cx: &'a Context,
@@ -290,7 +290,7 @@ impl Storage {
     /// only as far as it takes to tell.
     pub fn room_for_raw(&self, cx: &Context, wanted: u64) -> u64 {
         let (mut room, mut spares) =
-            (self.room_for(cx, Tenant::Instrument), self.stowed_spares(cx));
+            (self.room_at_hand(cx, Tenant::Instrument), self.stowed_spares(cx));
         if room < wanted {
             room += self.marked_copies(cx).map(|(_, bytes)| bytes).sum::<u64>();
         }
@@ -352,9 +352,9 @@ impl StorageMut<'_> {
                 > spare.map_or(0, |stored| stored.usage.bytes)
     }
 
-    /// The room for guests that costs no released pack.
+    /// The room at hand for guests that costs no released pack.
     pub(super) fn room_beside_released(&self) -> u64 {
-        let room = self.storage.room_for(self.cx, Tenant::Guest);
+        let room = self.storage.room_at_hand(self.cx, Tenant::Guest);
         room.saturating_sub(self.storage.reclaimable_bytes())
     }
 

@@ -30,7 +30,7 @@ const HASTE: Millis = 30 * SECOND;
 const REST_A_PACK: Millis = 100;
 pub const TURN_GAP: Millis = 2 * SECOND;
 /// Stowed packs cannot be evicted on the spot, so cached ones make way once less than one part in
-/// this many of the disk is on offer. A spare pack is stowed only if half of that is left, and
+/// this many of the disk is at hand. A spare pack is stowed only if half of that is left, and
 /// needed ones are woken, to be evictable, below a quarter.
 const ROOM_SHARE: u64 = 16;
 
@@ -69,7 +69,7 @@ impl Storage {
 
     /// What a tenant can have without any stowed pack being woken to make way.
     pub(super) fn room_at_hand(&self, cx: &Context, tenant: Tenant) -> u64 {
-        self.room_for(cx, tenant)
+        self.room_for(cx, tenant).saturating_sub(self.shelf.stowed.cache.bytes())
     }
 }
 

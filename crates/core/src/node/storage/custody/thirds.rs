@@ -289,7 +289,7 @@ impl Storage {
 
     /// The room that no other copy has, down to well above where stowed cache begins to go.
     pub fn room_for_thirds(&self, cx: &Context) -> u64 {
-        let caching = self.incoming.values().filter(|it| it.is_cache).map(|it| it.bytes).sum();
+        let caching = self.incoming.totals().caching;
         let margins = self.room_margin(cx) * 3 / 2 + self.file_system_margin(cx).unwrap_or(0);
         let taken = [self.custody.spare_bytes, self.reclaimable_bytes(), caching, margins];
         taken.into_iter().fold(self.room_at_hand(cx, Tenant::Guest), u64::saturating_sub)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::ids::PackId;
 use crate::pack::LISTED_BYTES;
+use crate::policy::Carry;
 use crate::time::{Millis, SECOND};
 
 /// The link is given this much to do ahead, or twice the quickest receipt's time if that is more.
@@ -41,6 +42,11 @@ struct Flight {
     listed: usize,
     rank: u64,
     since: Millis,
+}
+
+/// What a pack puts ahead of a later one, which overtakes any that only uses an idle link.
+fn ahead(bytes: u64, rank: u64) -> u64 {
+    if Carry::is_idle(rank) { 0 } else { bytes }
 }
 
 impl Window {
@@ -113,13 +119,14 @@ impl Window {
             self.busy_since = now;
         }
         let earlier = self.flights.insert(pack, Flight { bytes, listed, rank, since: now });
-        self.queued_bytes = self.queued_bytes + bytes - earlier.map_or(0, |it| it.bytes);
+        self.queued_bytes = self.queued_bytes + ahead(bytes, rank)
+            - earlier.map_or(0, |it| ahead(it.bytes, it.rank));
     }
 
     /// Ends a consignment, and gives its bytes. They `crossed` unless the peer refused or had them.
     pub fn end(&mut self, pack: PackId, crossed: bool, now: Millis) -> Option<u64> {
         let Flight { bytes, rank, since, .. } = self.flights.remove(&pack)?;
-        self.queued_bytes -= bytes;
+        self.queued_bytes -= ahead(bytes, rank);
         if !crossed {
             return Some(bytes);
         }
