@@ -266,3 +266,32 @@ fn third_copies_of_results_go_before_those_of_raw_data() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_rover_deletes_last_what_has_two_overdue_keepers() -> Outcome {
+    let script = Script::new().settings("third_copies = false").rovers(4, "1 GB").landers(3);
+    let mut world = script.start();
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    let [rover, first, second, third] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    for (name, other) in [("older", second), ("newer", third)] {
+        world.put_now(rover, name, 300 * MB)?;
+        world.connect_all(&[rover, first, other], FAST);
+        world.run_for(10 * MINUTE)?;
+        world.cut_all(&all);
+    }
+    world.connect_all(&all, FAST);
+    world.run_for(2 * SOL)?;
+    for lander in [first, second] {
+        world.inject(lander, FaultKind::Destroy);
+    }
+    // These links carry news, and no pack in the time.
+    world.cut_all(&all);
+    world.connect_all(&all[..4], 10_000);
+    world.connect(all[3], third, 10_000);
+    world.run_for(6 * HOUR)?;
+    world.put_now(rover, "large", 600 * MB)?;
+    world.run_for(MINUTE)?;
+    let has = |name| world.disk(rover).has_item(name);
+    assert_eq!([has("older"), has("newer")], [true, false]);
+    Ok(())
+}

@@ -73,6 +73,7 @@ pub struct Thirds {
     /// The bare packs that this node counts, so that only one keeper does.
     counted: Tally,
     bare_bytes: Option<u64>,
+    room: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -138,9 +139,10 @@ impl Thirds {
         self.is_stale = true;
     }
 
-    /// Adds what planners are told.
+    /// Adds what planners are told, and the stations that this one does not meet.
     pub fn report(&self, figures: Figures) -> Figures {
         let figures = figures.with(Figure::BareBytes, self.bare_bytes);
+        let figures = figures.with(Figure::RoomForThirds, self.room);
         figures.with(Figure::ThirdsHindrance, self.hindrance.map(|it| it as u64))
     }
 
@@ -179,7 +181,8 @@ impl Thirds {
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             let is_full = figures.get(Figure::RoomForThirds).is_none();
             self.is_stale |= std::mem::replace(&mut neighbour.is_full, is_full) != is_full;
-            self.is_stale |= !self.doubtful.0.is_empty();
+            // Time settles doubts, and the profiles of stations beyond this one may have changed.
+            self.is_stale |= !self.bare.is_empty();
             neighbour.heard_at = now;
         }
     }
@@ -200,7 +203,12 @@ impl Thirds {
         if takers.is_empty() {
             return Err(Hindrance::Nodes);
         }
-        takers.retain(|node| self.neighbours.get(node).is_none_or(|it| !it.is_full));
+        takers.retain(|&node| match (self.neighbours.get(&node), cx.ledger.profile(node)) {
+            (Some(neighbour), _) => !neighbour.is_full,
+            (None, told) => {
+                told.is_none_or(|it| it.value.figures.get(Figure::RoomForThirds).is_some())
+            }
+        });
         // A node follows the tokens of every pack that it has, and one of this basin does so anyway.
         let basin = |node| &cx.fleet.place(node).basin;
         let is_local = |node: &NodeId| [cx.me, other].map(basin).contains(&basin(*node));
@@ -295,11 +303,14 @@ impl Storage {
         taken.into_iter().fold(self.room_at_hand(cx, Tenant::Guest), u64::saturating_sub)
     }
 
+    fn ample_room_for_thirds(&self, cx: &Context) -> Option<u64> {
+        Some(self.room_for_thirds(cx)).filter(|&room| room >= self.capacity(cx) / SLIVER_SHARE)
+    }
+
     /// What this node tells a peer of third copies with its load.
     pub fn tell_of_thirds(&self, cx: &Context, peer: NodeId, figures: Figures) -> Figures {
         let takes = self.thirds().is_on(cx) && cx.fleet.is_station(peer);
-        let is_ample = |&room: &u64| room >= self.capacity(cx) / SLIVER_SHARE;
-        let room = takes.then(|| self.room_for_thirds(cx)).filter(is_ample);
+        let room = takes.then(|| self.ample_room_for_thirds(cx)).flatten();
         self.thirds().report(figures).with(Figure::RoomForThirds, room)
     }
 }
@@ -313,7 +324,7 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Tells whether the [`Hindrance`] has changed.
+    /// Tells whether the [`Hindrance`] has changed, or the room has run out or come back.
     pub fn review_thirds_in_time(&mut self) -> bool {
         let Storage { custody, shelf, stowing, .. } = &mut *self.storage;
         let (thirds, cx) = (&mut custody.thirds, &mut *self.cx);
@@ -356,6 +367,8 @@ impl StorageMut<'_> {
         }
         let has_changed = thirds.hindrance != earlier;
         self.evict_fourth_copies();
-        has_changed
+        let room = self.storage.ample_room_for_thirds(self.cx);
+        let had_room = std::mem::replace(&mut self.storage.thirds_mut().room, room).is_some();
+        has_changed || had_room != room.is_some()
     }
 }
