@@ -1,7 +1,7 @@
 //! Syncing the heap's files, from any thread, and knowing which writes a sync has covered.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,9 +9,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+use rustix::io::{ReadWriteFlags, pwritev2};
 
 use crate::directory;
 use crate::error::{At, Error, Result};
+use crate::heap::BLOCK_BYTES;
 
 /// A file being written. It stays open from its first write to its last fsync, because only such
 /// a descriptor is sure to be told of a failed write-back.
@@ -32,6 +34,15 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    /// Fills the last block with zeros. What is later written into it leaves the file's length alone, so its
+    /// sync needs no commit of the file system's journal. Only an append is sure to miss what others write.
+    fn pad(&self) -> io::Result<usize> {
+        let len = self.file.metadata()?.len();
+        let zeros =
+            &[0; BLOCK_BYTES as usize][..(len.next_multiple_of(BLOCK_BYTES) - len) as usize];
+        Ok(pwritev2(&self.file, &[IoSlice::new(zeros)], 0, ReadWriteFlags::APPEND)?)
+    }
+
     /// Writes and syncs go on succeeding in a file that has been deleted, moved or replaced.
     fn require_name(&self) -> io::Result<()> {
         let (named, open) = (self.path.metadata(), self.file.metadata()?);
@@ -94,6 +105,10 @@ impl Written {
             return Err(Error::Poisoned);
         }
         let covered = writes.load(SeqCst);
+        if self.is_small() {
+            // Without it, the next sync only costs more.
+            _ = self.file.pad();
+        }
         let outcome = file.sync_data().and_then(|()| self.file.require_name());
         outcome.at(path).inspect_err(|_| *has_failed = true)?;
         synced.store(covered, SeqCst);

@@ -22,3 +22,4 @@ mod transfers;
 mod unreadable;
 mod vault;
 mod volumes;
+mod wear;
