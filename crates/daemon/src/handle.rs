@@ -319,11 +319,25 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 }
 
 pub(crate) async fn next_chunk(
+    reader: Reader,
+    limit: usize,
+) -> corvid_store::Result<(Reader, Vec<u8>)> {
+    next_chunk_in(Vec::new(), reader, limit).await
+}
+
+/// Bytes that are in the page cache stay on this thread, since a trip to another costs more than their hash.
+pub(crate) async fn next_chunk_in(
+    mut chunk: Vec<u8>,
     mut reader: Reader,
     limit: usize,
 ) -> corvid_store::Result<(Reader, Vec<u8>)> {
-    on_disk(reader.remaining().min(limit as u64), move || {
-        reader.chunk(limit).map(|chunk| (reader, chunk))
-    })
-    .await
+    let len = reader.remaining().min(limit as u64);
+    chunk.resize(len as usize, 0);
+    if len > INLINE_BYTES
+        && let Some(read) = reader.fill_from_cache(&mut chunk)
+    {
+        tokio::task::yield_now().await;
+        return read.map(|()| (reader, chunk));
+    }
+    on_disk(len, move || reader.fill(&mut chunk).map(|()| (reader, chunk))).await
 }

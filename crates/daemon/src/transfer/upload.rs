@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use super::credit::Credit;
 use super::frame::{Chunk, Control, Request};
 use super::{MAX_QUEUED, send};
-use crate::handle::{Handle, next_chunk};
+use crate::handle::{Handle, next_chunk_in};
 
 /// What the receiver says to the sender.
 pub enum Demand {
@@ -42,22 +42,23 @@ pub async fn run(
     mut channel: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut requests = Requests::default();
-    let mut unwritten: Option<Vec<u8>> = None;
+    let (mut unwritten, mut spare): (Option<Vec<u8>>, _) = (None, Vec::new());
     loop {
         while let Ok(demand) = demands.try_recv() {
             requests.hear(demand, &mut credit)?;
         }
         let next = credit.has_room().then(|| requests.open.pop_first()).flatten();
         if next.is_none() && unwritten.is_none() {
+            spare = Vec::new();
             let Some(demand) = demands.recv().await else { return Ok(()) };
             requests.hear(demand, &mut credit)?;
             continue;
         }
         let writing = async {
-            let Some(bytes) = unwritten.take() else { return Ok(()) };
+            let Some(bytes) = unwritten.take() else { return Ok(Vec::new()) };
             channel.write_all(&bytes).await?;
             handle.counters().payload_bytes_sent.add(bytes.len() as u64);
-            channel.flush().await
+            channel.flush().await.map(|()| bytes)
         };
         let Some((key @ (_, request), open)) = next else {
             writing.await?;
@@ -65,8 +66,8 @@ pub async fn run(
         };
         // The next chunk is read and verified while the last one is encrypted.
         let ((reader, bytes), written) =
-            tokio::join!(read(handle, open, credit.chunk_bytes()), writing);
-        written?;
+            tokio::join!(read(handle, open, credit.chunk_bytes(), spare), writing);
+        spare = written?;
         let confirm = credit.spend(bytes.len() as u64, Instant::now());
         let (len, last) = (bytes.len() as u32, reader.is_none());
         send(outbox, Control::Chunk(Chunk { request, len, last, confirm }));
@@ -93,13 +94,18 @@ impl Requests {
 }
 
 /// The next chunk, and the reader if it has more. A pack that is not here gets one empty chunk.
-async fn read(handle: &Handle, open: Open, limit: usize) -> (Option<Reader>, Vec<u8>) {
+async fn read(
+    handle: &Handle,
+    open: Open,
+    limit: usize,
+    buffer: Vec<u8>,
+) -> (Option<Reader>, Vec<u8>) {
     let reader = match open {
         Open::Unread(Request { pack, from, .. }) => handle.store().read_pack(pack, from).ok(),
         Open::Reading(reader) => Some(*reader),
     };
     let Some(reader) = reader else { return (None, Vec::new()) };
-    match next_chunk(reader, limit).await {
+    match next_chunk_in(buffer, reader, limit).await {
         Ok((reader, bytes)) => ((reader.remaining() > 0).then_some(reader), bytes),
         Err(error) => {
             tracing::warn!(%error, "cannot serve a pack");
