@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -23,6 +23,7 @@ use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, InputForm, MEMORY_INP
 const FOLDERS: [&str; 2] = [INPUTS, DATA];
 /// The least that a file takes in memory.
 const PAGE_BYTES: u64 = 4 << 10;
+const WRITE_BYTES: u64 = 256 << 10;
 /// Where inputs are unpacked, before they get their names.
 const SMALL_DRAFT: &str = ".d";
 const LARGE_DRAFT: &str = "../../large";
@@ -253,7 +254,7 @@ fn unpack(input: &InputFile, bytes: &mut impl Read, folder: &Path) -> Result<(),
     let path = kept.unwrap_or(name);
     match &input.form {
         _ if !input.is_sent() || is_given_twice && input.kept.is_none() => {}
-        InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
+        InputForm::File => write_file(&mut bytes, &path)?,
         InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
         InputForm::FileOf { dataset, path: inner } => {
             let mut file = File::create_new(path)?;
@@ -268,6 +269,16 @@ fn unpack(input: &InputFile, bytes: &mut impl Read, folder: &Path) -> Result<(),
         }
     }
     io::copy(&mut bytes, &mut io::sink())?;
+    Ok(())
+}
+
+/// Linux caches a file in parts as large as its writes, and large parts are quicker to fill and to read.
+fn write_file(bytes: &mut impl Read, path: &Path) -> io::Result<()> {
+    let (mut file, mut part) = (File::create_new(path)?, Vec::new());
+    while bytes.by_ref().take(WRITE_BYTES).read_to_end(&mut part)? > 0 {
+        file.write_all(&part)?;
+        part.clear();
+    }
     Ok(())
 }
 
