@@ -14,6 +14,7 @@ mod open_packs;
 mod packs;
 mod reuse;
 mod searches;
+mod seccomp;
 mod support;
 mod surroundings;
 mod terms;

@@ -5,6 +5,7 @@ use rustix::io::Errno;
 use tempfile::tempdir;
 
 use crate::device::Device;
+use crate::seccomp::refusing;
 use crate::support::*;
 
 /// It fails if SQLite was built without the flag in `.cargo/config.toml`.
