@@ -43,6 +43,19 @@ But a put was refused that fitted without the copy: 323 MB could be freed, of 34
 Now a put that could need their room deletes them, and waits until the node has measured its disk again. A copy that a run has is not counted, like its other files.
 To hide copies from the node would have been simpler, but a store that is full of spare packs would then exceed its `storage` for good.
 
+## Large writes
+
+A later profile had 28 of about 60 ms in `read`, and 3 in the sum. A fifth of that `read` was spent finding pages: the copy had been written 8 KiB at a time, and Linux caches a file in parts as large as its writes.
+
+| A bare loop over 150 MB, ms | To write | To read and sum | To map and sum |
+| --- | --: | --: | --: |
+| Written 8 KiB at a time | 88 | 20 | 21 |
+| **256 KiB** | 29 | 14 to 15 | 12 |
+| 2 MiB | 275 | 14 to 16 | 6 |
+
+With writes of 256 KiB, three times 300 runs took 57, 56 and 57 ms each, against 76 and 76. A third trial of the old build was cut off by its time limit. These are builds of the test profile at a load of over 100, and differ in other work too.
+**The floor** is that reading, and about 5 ms, computed, for a frame's hash and copies and a shell. The aim of 30 ms is still not met.
+
 ## What is left
 
 - The check reads the whole map. In a profile on a busy machine, that was over half of all time, and the kernel's copy half of that. A mapping would spare the copy, but a bad sector would then kill the node.
