@@ -134,10 +134,12 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Urgent work beside bulk](decisions/urgent-work.md)
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
 - [What a check cannot see](decisions/what-a-check-cannot-see.md)
+- [What a large item costs the processor](decisions/what-a-large-item-costs.md)
 - [What a run costs](decisions/what-a-run-costs.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
 - [What a short team sends](decisions/what-a-short-team-sends.md)
 - [What a slot is worth to the rest of the fleet](decisions/scarcity.md)
+- [What a small item wears](decisions/what-a-small-item-wears.md)
 - [What the API answers, and what it declines to](decisions/api-answers.md)
 - [What the outlook could know, and did not say](decisions/outlook-hindrances.md)
 - [What the protocol costs, and how close that is to the floor](decisions/protocol-cost.md)
