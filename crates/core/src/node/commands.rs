@@ -93,6 +93,7 @@ impl Node {
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
             Command::RetireDestroyed(node) => self.retire_destroyed(node)?,
+            Command::Rule { node, ruling } => self.work_mut().rule(node, ruling)?,
             Command::TakeOver(plan) => self.plans_mut().take_over(plan)?,
             Command::OrderRepeats { plan, numbers, tasks, orders } => {
                 reply = self.plans_mut().order_repeats(plan, numbers, &tasks, &orders)?

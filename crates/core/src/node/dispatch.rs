@@ -86,6 +86,7 @@ impl Node {
                 self.names_mut().review_booked_rivals(place);
                 self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
+                self.work_mut().note_arrival(place);
             }
             Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
             Signal::Displaced(manifest) => self.names_mut().note_displaced(&manifest),
@@ -181,6 +182,8 @@ impl Node {
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
+            ShardKey::Checks(node) => self.work_mut().card_changed(node),
+            ShardKey::Trust(node) => self.work_mut().trust_changed(node),
             ShardKey::Profile(_) | ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
         }
     }

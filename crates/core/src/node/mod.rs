@@ -100,6 +100,11 @@ impl Node {
         self.transport_mut().tell_sureness();
     }
 
+    /// Call at each start with a number that only nodes share whose processors compute alike.
+    pub fn note_processor(&mut self, processor: u32) {
+        self.work_mut().note_processor(processor);
+    }
+
     pub fn handle(&mut self, now: Millis, event: Event) {
         self.cx.now = self.cx.now.max(now);
         match event {
@@ -114,6 +119,7 @@ impl Node {
             Event::Progressed(job) => self.work_mut().job_progressed(job),
             Event::Exited(job) => self.work_mut().job_exited(job),
             Event::Logged { job, log, blob } => self.work_mut().job_logged(job, log, blob),
+            Event::Differs(job, place) => self.work_mut().check_differs(job, place),
             Event::Finished { job, output, blob, unsure } => {
                 self.work_mut().job_ended(job, output, blob, End::Finished { unsure })
             }
@@ -137,6 +143,7 @@ impl Node {
             Event::Stopping => {
                 self.save_clocks();
                 self.work_mut().close_roster();
+                self.work_mut().save_card();
             }
             Event::Read(name) => self.storage_mut().note_read_by_client(name),
             Event::Rotten(pack) => self.storage_mut().lose_pack(pack),

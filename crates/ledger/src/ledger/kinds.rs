@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::checks::Card;
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
 use super::deeds::Deeds;
@@ -25,6 +26,7 @@ use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use super::throttles::Throttles;
 use super::timing::Late;
+use super::trust::Trust;
 use super::twins::Twins;
 use super::unmet::Unmet;
 use super::values::{Header, Latest, Part, Profile, Troubles, Wants};
@@ -252,6 +254,13 @@ shard_kinds! {
     Saved(saved: Shared<SavedPacks>), CELL_BYTES + saved.seqs().count() * RUN_BYTES, [
         /// By the start that made the packs.
         Saved(start: StartId) => Reach::Carriers, Rank::Ordinary,
+    ];
+    Checks(card: Shared<Latest<Card>>), SMALL_BYTES + card.value.most_bytes(), [
+        /// By the node that made them.
+        Checks(node: NodeId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+    ];
+    Trust(trust: Shared<Trust>), SMALL_BYTES, [
+        Trust(node: NodeId) => Reach::All, Rank::Ordinary,
     ];
 }
 

@@ -17,6 +17,7 @@ pub fn of(shard: &Shard) -> u16 {
         Shard::Packs(runs) => runs.iter().map(|(r, cell)| (r.len(), of_pack(cell))).fold(0, sum),
         Shard::Wants(wants) => wants.revision,
         Shard::Troubles(troubles) => troubles.revision,
+        Shard::Checks(card) => card.revision,
         Shard::Profile(profile) => profile.revision,
         _ => 0,
     };

@@ -36,7 +36,7 @@ verbs! {
     Withdraw => Command::Order { order: Order::Withdraw { .. }, .. },
     OrderInParts => Command::BeginOrder { .. } | Command::EndOrder,
     OrderRepeats => Command::OrderRepeats { .. },
-    Throttle => Command::Throttle { .. },
+    Throttle => Command::Throttle { .. } | Command::Rule { .. },
     Release => Command::Release { .. },
     Seal => Command::Seal(_),
     SealCounted => Command::SealCounted { .. },

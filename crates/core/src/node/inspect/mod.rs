@@ -4,6 +4,7 @@
 //! a whole plan, or over every stored item, takes a [`PlanState`] or a [`Catalog`] elsewhere.
 
 mod catalog;
+mod checks;
 mod datasets;
 mod editions;
 mod elsewhere;
@@ -35,6 +36,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 pub use self::catalog::{Catalog, Filter};
+pub use self::checks::{KindChecks, Varying};
 pub use self::datasets::{Dataset, Firmness};
 pub use self::editions::{EditionList, EditionReport};
 pub use self::elsewhere::Trail;

@@ -83,7 +83,13 @@ impl WorkMut<'_> {
                 let width = demand.share_of(self.cx.me).width(self.cx.spec());
                 let runtime = self.cx.ledger.expected(block).runtime.max(1);
                 let work = runtime * u64::from(width) * self.runs_to_go(block, cell);
-                let fits = self.work.can_run(self.cx, block)
+                // Whatever keeps the others from taking a task, it does not wait for them for ever.
+                let is_left = urgency.due > self.cx.mission_time()
+                    && (self.work.stand_ins_for(self.cx, block))
+                        .any(|it| !self.has_had_turn(it, block, cell));
+                reviews.extend(is_left.then(|| (urgency.due, tasks.clone())));
+                let fits = self.work.is_able(self.cx, block)
+                    && !is_left
                     && !self.has_had_turn(self.cx.me, block, cell);
                 // The input of a task that cannot run where it lies is fetched. So is that of a claimed
                 // one, since the site may be the very holder that it was claimed from.

@@ -1,5 +1,6 @@
 //! Running tasks, and turning their outputs into results.
 
+mod checking;
 mod hosts;
 mod load;
 mod logs;
@@ -19,14 +20,14 @@ use self::power::Meter;
 use self::starting::Waiting;
 use super::lost_runs::must_run_alone;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
-use crate::io::{Effect, Job, Staged, Write};
+use crate::io::{Effect, Job, Staged, Write, Yield};
 use crate::ledger::estimates::Factor;
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::signals::Signal;
 use crate::node::storage::{Place, Tenant};
-use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
+use crate::pack::{Blob, Extent, Item, Label, Lineage, Origin, Provisional};
 use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SECOND};
@@ -95,6 +96,29 @@ struct Running {
     ran: Millis,
 }
 
+/// A job's inputs, as in [`Job`].
+struct Sources {
+    inputs: Vec<(String, Extent)>,
+    files: BTreeMap<usize, String>,
+}
+
+impl Sources {
+    /// Sorted.
+    fn packs(&self) -> Vec<PackId> {
+        let mut packs = Vec::from_iter(self.inputs.iter().map(|(_, extent)| extent.pack));
+        packs.sort_unstable();
+        packs.dedup();
+        packs
+    }
+}
+
+impl Running {
+    /// `None` for a check.
+    fn task(&self) -> Option<TaskId> {
+        (!self.lineage.run.is_check()).then_some(self.lineage.task)
+    }
+}
+
 impl Slots {
     /// Frees the slot of a job whose program has ended.
     pub fn vacate(&mut self, id: JobId, now: Millis) {
@@ -111,7 +135,7 @@ impl Slots {
     }
 
     pub fn runs(&self, task: TaskId) -> bool {
-        self.jobs.values().any(|job| job.lineage.task == task || job.outputs.contains(&task))
+        self.jobs.values().any(|job| job.task() == Some(task) || job.outputs.contains(&task))
     }
 
     pub fn listed(&self) -> impl Iterator<Item = TaskId> + Clone {
@@ -125,7 +149,7 @@ impl Slots {
 
     pub(super) fn stop(&mut self, task: TaskId, effects: &mut Vec<Effect>) {
         for (&id, job) in &mut self.jobs {
-            if job.lineage.task == task && !std::mem::replace(&mut job.stopping, true) {
+            if job.task() == Some(task) && !std::mem::replace(&mut job.stopping, true) {
                 self.occupancy.stop(id);
                 effects.push(Effect::Stop(id));
             }
@@ -162,6 +186,7 @@ impl WorkMut<'_> {
         self.work_off_arrears();
         self.ask_for_ratings();
         self.review_chains();
+        self.review_checks();
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
@@ -242,9 +267,8 @@ impl WorkMut<'_> {
             files.extend(wanted_files.remove(&position).map(|file| (inputs.len(), file)));
             inputs.push((name, extent));
         }
-        let mut packs: Vec<PackId> = inputs.iter().map(|(_, extent)| extent.pack).collect();
-        packs.sort_unstable();
-        packs.dedup();
+        let sources = Sources { inputs, files };
+        let packs = sources.packs();
         self.make_room_beside(&packs, expected.output_bytes.min(share))?;
         for &pack in &packs {
             self.storage.note_read(self.cx, pack);
@@ -252,12 +276,10 @@ impl WorkMut<'_> {
 
         let cell = self.cx.ledger.task(task)?;
         let run = self.next_run(task);
-        let name = plan.name(task.index);
         let ahead = self.work.slots.running() >= self.work.slot_count(self.cx);
-        let share = self.share_of(task);
         let after_sync = self.work.roster.must_wait(cell);
         let running = Running {
-            name: name.clone(),
+            name: plan.name(task.index),
             lineage: Lineage {
                 task,
                 run,
@@ -278,24 +300,40 @@ impl WorkMut<'_> {
             exited: false,
             ran: 0,
         };
-        let id = JobId(self.work.slots.started);
-        self.work.slots.started += 1;
-        self.work.slots.jobs.insert(id, running);
+        self.launch(running, sources, urgency, after_sync);
         if may_lack_room {
             // This time the estimate is believed as far as it can be, now that the inputs are in use.
             // It is still no proof of a shortage.
             _ = self.storage_mut().evict_for(expected.output_bytes, Tenant::Output);
         }
+        self.review_process(task);
+        Some(())
+    }
+
+    fn launch(
+        &mut self,
+        job: Running,
+        sources: Sources,
+        urgency: Urgency,
+        after_sync: bool,
+    ) -> JobId {
+        let (Lineage { task, run, .. }, Sources { inputs, files }) = (&job.lineage, sources);
+        let (task, run, name, ahead) = (*task, *run, job.name.clone(), job.ahead);
+        let plan = self.plans[&task.plan].plan.clone();
+        let (block, share) = (plan.block(task.index), self.share_of(task));
+        let (id, expected) = (JobId(self.work.slots.started), self.cx.ledger.expected(block));
+        self.work.slots.started += 1;
+        self.work.slots.jobs.insert(id, job);
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
         let kind = block.kind_in(&self.cx.fleet).to_owned();
-        let suspendable = self.cx.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable);
+        let suspendable =
+            !run.is_check() && self.cx.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable);
         self.work.slots.occupancy.occupy(
             id,
             share,
             Occupant { urgency, width, ran: 0, left, suspendable },
             self.cx.now,
         );
-        self.review_process(task);
         let job = Job {
             id,
             task,
@@ -316,7 +354,7 @@ impl WorkMut<'_> {
             screen: None,
         };
         self.cx.effect(Effect::Run(self.for_all_outputs(self.screened(job, block))));
-        Some(())
+        id
     }
 
     fn review_process(&mut self, task: TaskId) {
@@ -348,6 +386,7 @@ impl WorkMut<'_> {
     }
 
     pub fn job_aborted(&mut self, id: JobId) {
+        self.check_ended(id, &[], false);
         let Some(job) = self.work.slots.jobs.remove(&id) else { return };
         self.work.slots.occupancy.leave(id, self.cx.now);
         self.work.slots.last_was_brief = false;
@@ -359,6 +398,7 @@ impl WorkMut<'_> {
 
     /// Ends a job that left nothing to store, or `bytes` that there is no room for.
     pub fn job_lost(&mut self, id: JobId, bytes: Option<u64>) {
+        self.check_ended(id, &[], false);
         if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
             let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
             // The output needs room beside the inputs, though they may be deleted at other times.
@@ -378,6 +418,9 @@ impl WorkMut<'_> {
     /// Stores a run's output, or its log if it failed.
     pub fn job_ended(&mut self, id: JobId, bytes: Staged, blob: Blob, end: End) {
         let (failed, unsure) = (end == End::Failed, end == End::Finished { unsure: true });
+        if self.check_ended(id, &[Yield { bytes, blob, failed }], unsure) {
+            return;
+        }
         let wanted = self.work.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
         let size = self.cx.full_size(blob.size);
         if !wanted || self.storage_mut().make_room(size, Tenant::Output).is_err() {
@@ -391,6 +434,12 @@ impl WorkMut<'_> {
             return;
         };
         self.work.slots.setbacks = 0;
+        let block = self.plans.get(&lineage.task.plan).map(|it| it.plan.block(lineage.task.index));
+        let is_computed = !failed && !blob.is_empty_result();
+        let is_distrusted = self.work.checks.is_faulty(self.cx.me)
+            && block.is_some_and(|it| !self.work.checks.varies(it));
+        let unsure = unsure || is_computed && is_distrusted;
+        let is_unconfirmed = !unsure && block.is_some_and(|it| !it.verify && !it.rides());
         let (task, run) = (lineage.task, lineage.run.of_result(unsure));
         let is_grounded = lineage.provisional.is_empty();
         // A run that went on from an earlier one, or started no program, says nothing of the task's time.
@@ -412,6 +461,8 @@ impl WorkMut<'_> {
             }
             if unsure {
                 self.offer_repeat(task, ran);
+            } else if is_computed && is_unconfirmed {
+                self.note_made(task, run);
             }
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
             let runtime = runtime.filter(|_| is_typical);

@@ -1,6 +1,7 @@
 //! Work: the tasks whose tokens this node holds, which it runs, hands on or takes from others.
 
 mod agenda;
+mod checks;
 mod claims;
 mod duties;
 mod execute;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 
 use self::agenda::Agenda;
 pub use self::agenda::State;
+use self::checks::Checks;
 use self::execute::Slots;
 pub use self::execute::{Curfew, End, LOGS, log_name, logged_task};
 use self::failures::Failures;
@@ -32,6 +34,7 @@ pub struct Work {
     slots: Slots,
     throttling: Throttling,
     failures: Failures,
+    checks: Checks,
     roster: Roster,
     offers: Offers,
     ratings: findings::Ratings,
@@ -42,6 +45,10 @@ pub struct Work {
 impl Work {
     pub fn agenda(&self) -> &Agenda {
         &self.agenda
+    }
+
+    pub fn checks(&self) -> &Checks {
+        &self.checks
     }
 
     pub fn slots(&self) -> &Slots {

@@ -80,6 +80,7 @@ impl WorkMut<'_> {
             // Each takes the next after itself, so that all are tried in turn.
             let turn = (host < self.cx.me, host);
             (
+                self.work.checks.is_faulty(host),
                 has_kind != Some(true),
                 has_kind.is_some(),
                 self.cx.absences.is_overdue(host),

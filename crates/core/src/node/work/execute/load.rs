@@ -1,7 +1,8 @@
 //! What the other components may ask about the work in hand.
 
 use super::{STALL_BEATS, STALL_SETBACKS};
-use crate::ids::TaskId;
+use crate::ids::{NodeId, TaskId};
+use crate::ledger::values::Appetite;
 use crate::node::context::{BUSY_TASKS, Context};
 use crate::node::plans::Plans;
 use crate::node::storage::{Storage, Tenant};
@@ -14,6 +15,25 @@ const LONG_RUN: Millis = 5 * MINUTE;
 
 impl Work {
     pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
+        self.is_able(cx, block) && self.stand_ins_for(cx, block).next().is_none()
+    }
+
+    /// The nodes that could run the block's tasks in place of this one, if it is faulty.
+    pub(in crate::node::work) fn stand_ins_for(
+        &self,
+        cx: &Context,
+        block: &Block,
+    ) -> impl Iterator<Item = NodeId> {
+        let is_willing = move |node| {
+            let mut troubles = cx.ledger.troubles(node).into_iter().flat_map(|it| &it.value);
+            !troubles
+                .any(|it| it.kind == block.kind_in(&cx.fleet) && it.appetite == Appetite::Nothing)
+        };
+        let nodes = self.checks.stand_ins().iter().copied();
+        nodes.filter(move |&it| block.demand(&cx.fleet).fits(it) && is_willing(it))
+    }
+
+    pub(in crate::node::work) fn is_able(&self, cx: &Context, block: &Block) -> bool {
         let key = block.kind_in(&cx.fleet);
         let kind = cx.fleet.kinds.get(key).filter(|kind| !kind.absent);
         // Most versions are empty, and `==` passes their dangling pointers to `memcmp`, whose masked
@@ -50,7 +70,7 @@ impl Work {
     pub fn long_runs(&self, cx: &Context) -> Vec<TaskId> {
         let jobs = self.slots.occupancy.occupants(cx.now);
         let long = jobs.filter(|(_, job)| job.ran + job.left >= LONG_RUN);
-        long.filter_map(|(id, _)| Some(self.slots.jobs.get(&id)?.lineage.task)).collect()
+        long.filter_map(|(id, _)| self.slots.jobs.get(&id)?.task()).collect()
     }
 
     /// The work at speed 1 that is left of the running jobs.

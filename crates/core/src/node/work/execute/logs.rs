@@ -11,7 +11,8 @@ impl WorkMut<'_> {
     pub fn job_logged(&mut self, id: JobId, bytes: Staged, blob: Blob) {
         let size = self.cx.full_size(blob.size);
         let has_room = self.storage_mut().make_room(size, Tenant::Output).is_ok();
-        let Some(job) = self.work.slots.jobs.get(&id).filter(|it| has_room && !it.stopping) else {
+        let job = self.work.slots.jobs.get(&id).filter(|it| it.task().is_some());
+        let Some(job) = job.filter(|it| has_room && !it.stopping) else {
             return self.cx.effect(Effect::Discard(bytes));
         };
         let (task, run, label) = (job.lineage.task, job.lineage.run, job.label.clone());

@@ -52,6 +52,9 @@ impl WorkMut<'_> {
     /// Outputs of different runs belong together only if the program gave the same each time. So each
     /// of the others leaves a fingerprint, which is compared with the accepted result.
     pub fn job_yielded(&mut self, id: JobId, yields: Vec<Yield>, unsure: bool) {
+        if self.check_ended(id, &yields, unsure) {
+            return;
+        }
         self.work.slots.vacate(id, self.cx.now);
         let (job, mut prints) = (self.work.slots.jobs.get(&id).cloned(), Vec::new());
         for (place, Yield { bytes, blob, failed }) in yields.into_iter().enumerate() {

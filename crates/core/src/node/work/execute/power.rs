@@ -195,7 +195,7 @@ impl WorkMut<'_> {
                 && longest.is_some_and(|longest| job.ran > longest / 2)
         };
         let jobs = slots.occupancy.occupants(self.cx.now).filter(is_overlong);
-        jobs.map(|(id, _)| slots.jobs[&id].lineage.task).collect()
+        jobs.filter_map(|(id, _)| slots.jobs[&id].task()).collect()
     }
 
     /// Halts the least urgent jobs that a throttle has no slots for. A spent budget halts only

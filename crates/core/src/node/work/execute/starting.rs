@@ -52,7 +52,9 @@ impl WorkMut<'_> {
         let blocked = self.serve_those_who_wait();
         let may_start =
             self.work.agenda.has_ready() && self.cx.is_due(self.work.slots.resting_until);
-        may_start && (self.start_another(blocked) || self.preempt())
+        let may_check = |it: &mut Self, is_idle| blocked.is_none() && it.start_check(is_idle);
+        may_start && (may_check(self, false) || self.start_another(blocked) || self.preempt())
+            || may_check(self, !self.work.agenda.has_ready())
     }
 
     /// Tells the driver which jobs have been suspended or resumed, and the disk which are running.
@@ -71,7 +73,7 @@ impl WorkMut<'_> {
         self.cx.step.writes.extend(write);
     }
 
-    fn room_for_jobs(&self) -> Capacity {
+    pub(super) fn room_for_jobs(&self) -> Capacity {
         let memory_bytes = self.cx.spec().memory_bytes.unwrap_or(u64::MAX);
         let is_spent = self.work.budget_left(self.cx) == Some(0);
         let cores = if is_spent { 0 } else { self.work.slot_count(self.cx) };

@@ -4,7 +4,7 @@
 //! run is left to finish. So it ends however often it is in the way.
 
 use crate::ids::{JobId, TaskId};
-use crate::io::Write;
+use crate::io::{Effect, Write};
 use crate::node::access::WorkMut;
 use crate::record::Record;
 use crate::time::Millis;
@@ -15,13 +15,17 @@ const MOST_STOPS: u64 = 16;
 impl WorkMut<'_> {
     pub(super) fn may_stop(&self, id: JobId) -> bool {
         let slots = &self.work.slots;
-        let lost = slots.lost_to_stops.get(&slots.jobs[&id].lineage.task);
+        let lost = slots.jobs[&id].task().and_then(|task| slots.lost_to_stops.get(&task));
         lost.is_none_or(|&lost| lost < slots.occupancy.runtime(id))
     }
 
     pub(super) fn stop_for_now(&mut self, id: JobId) {
         let (slots, agenda) = (&mut self.work.slots, &self.work.agenda);
-        let task = slots.jobs[&id].lineage.task;
+        let Some(task) = slots.jobs[&id].task() else {
+            slots.jobs.entry(id).and_modify(|check| check.stopping = true);
+            slots.occupancy.stop(id);
+            return self.cx.effect(Effect::Stop(id));
+        };
         let least = slots.occupancy.runtime(id).div_ceil(MOST_STOPS);
         slots.lost_to_stops.retain(|&task, _| agenda.get(task).is_some());
         *slots.lost_to_stops.entry(task).or_default() +=

@@ -13,8 +13,8 @@ use crate::plan::Block;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Welcome {
     None,
-    /// It has failed several tasks of the kind in a row, has too little room for the output, or made
-    /// the run that is to be confirmed.
+    /// It has failed several tasks of the kind in a row, computes wrongly, has too little room for the
+    /// output, or made the run that is to be confirmed.
     Doubtful,
     Good,
 }
@@ -75,6 +75,7 @@ impl WorkMut<'_> {
         {
             Welcome::None
         } else if trouble.is_some_and(|trouble| trouble.streak >= Trouble::STREAK)
+            || self.work.checks.is_faulty(node)
             || self.room_needed(task, block, cell) > load.result_room_bytes
             || cell.may_repeat_on(node, block.verify)
         {

@@ -1,0 +1,85 @@
+//! What checks have shown of nodes, kinds and results.
+
+use std::collections::BTreeMap;
+
+use super::Inspector;
+use crate::ids::{NodeId, TaskId};
+use crate::ledger::checks::{Evidence, Variation};
+use crate::ledger::trust::Trust;
+
+/// The checks that bear on one node: those that it made, and those of its results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KindChecks {
+    /// `name`, or `name@version`.
+    pub kind: String,
+    pub agreed: u32,
+    pub differed: u32,
+    pub difference: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Varying {
+    pub kind: String,
+    pub how: Variation,
+    pub difference: Option<String>,
+}
+
+impl Inspector<'_> {
+    fn evidence(&self) -> Evidence<'_> {
+        Evidence::new(&self.node.cx.ledger, self.fleet(), self.mission_time())
+    }
+
+    pub fn trust(&self, node: NodeId) -> Trust {
+        self.node.cx.ledger.trust(node)
+    }
+
+    pub fn is_faulty(&self, node: NodeId) -> bool {
+        self.node.cx.ledger.fault(node).is_some()
+    }
+
+    /// For every node of which any are known.
+    pub fn checks(&self) -> BTreeMap<NodeId, Vec<KindChecks>> {
+        let mut all = BTreeMap::<_, Vec<KindChecks>>::new();
+        for (node, kind, tally, sheet) in self.evidence().by_node() {
+            let kinds = all.entry(node).or_default();
+            if kinds.last().is_none_or(|it| it.kind != kind) {
+                kinds.push(KindChecks { kind: kind.into(), ..KindChecks::default() });
+            }
+            let sum = kinds.last_mut().expect("it has just been added");
+            sum.agreed += u32::from(tally.agreed);
+            sum.differed += tally.differed();
+            if tally.differed() > 0 && sum.difference.is_none() {
+                sum.difference.clone_from(&sheet.difference);
+            }
+        }
+        all
+    }
+
+    pub fn varying_kinds(&self) -> Vec<Varying> {
+        let evidence = self.evidence();
+        let mut all = Vec::from_iter(evidence.variations().map(|(kind, how)| Varying {
+            kind: kind.into(),
+            how,
+            difference: evidence.difference(kind).map(Into::into),
+        }));
+        all.dedup_by(|a, b| a.kind == b.kind);
+        all
+    }
+
+    /// Whether its accepted result is a faulty node's, and has been neither made again nor flagged.
+    pub fn is_in_doubt(&self, task: TaskId) -> bool {
+        let ledger = &self.node.cx.ledger;
+        let made = || {
+            let cell = ledger.task(task)?;
+            let node = cell.accepted.first()?.start.node;
+            let fault = ledger.fault(node)?;
+            self.node.lookup().time_of_doubtful(task, cell.unvouched_run(node, fault)?, fault)
+        };
+        made().is_some()
+    }
+
+    /// As of the last count, which is at most half an hour old.
+    pub fn results_in_doubt(&self, node: NodeId) -> u64 {
+        self.node.work.checks().results_in_doubt(node)
+    }
+}

@@ -1,0 +1,185 @@
+//! Acting on what the cards say: verdicts, pardons and an operator's rulings.
+
+use std::collections::BTreeSet;
+
+use super::{Check, Purpose};
+use crate::ids::{Hash, NodeId};
+use crate::io::{Notice, Refusal};
+use crate::ledger::checks::{Card, Evidence, LOOK_BACK};
+use crate::ledger::task::TaskCell;
+use crate::ledger::trust::{Fault, Ruling, Trust, Verdict};
+use crate::ledger::values::{Latest, hybrid_timestamp};
+use crate::node::access::WorkMut;
+use crate::time::{HOUR, Millis};
+
+/// So many checks in a row must agree before a faulty node is trusted again. One that still spoils 3%
+/// of its runs gets that far once in 9,000 times.
+const PROBATION: u16 = 300;
+/// The cards are weighed again no sooner than this for each node of the fleet.
+const WEIGHING_GAP: Millis = 100;
+/// A faulty node leaves its work to the nodes of which it has word that is no older.
+const STAND_IN_SILENCE: Millis = HOUR;
+
+impl WorkMut<'_> {
+    pub fn rule(&mut self, node: NodeId, ruling: Ruling) -> Result<(), Refusal> {
+        if !self.cx.fleet.contains(node) {
+            return Err(Refusal::Invalid(format!("the fleet has no node number {}", node.0)));
+        }
+        let (known, now) = (self.cx.ledger.trust(node), self.cx.mission_time());
+        // Saying it again must not end the doubts about what the node has made meanwhile.
+        let at = if known.ruling() == ruling { known.ruling.value.1 } else { now };
+        let revision = hybrid_timestamp(Some(known.ruling.revision), now);
+        let ruling = Latest { revision, value: (ruling, at) };
+        let trust = Trust { ruling, ..Trust::default() };
+        if trust.ruling() == Ruling::Trusted {
+            self.pardon(node);
+        }
+        self.cx.ledger.add_trust(node, trust);
+        self.cx.push_soon();
+        Ok(())
+    }
+
+    fn give_verdict(&mut self, node: NodeId, verdict: Verdict) {
+        self.cx.ledger.add_trust(node, Trust { verdict, ..Trust::default() });
+    }
+
+    fn pardon(&mut self, node: NodeId) {
+        let pardons = self.cx.ledger.trust(node).verdict.pardons.saturating_add(1);
+        self.give_verdict(node, Verdict { pardons, fault: None });
+    }
+
+    pub fn trust_changed(&mut self, node: NodeId) {
+        let (trust, checks) = (self.cx.ledger.trust(node), &mut self.work.checks);
+        let (is_faulty, was_faulty) = (trust.fault().is_some(), checks.is_faulty(node));
+        checks.has_news = true;
+        checks.doubts.look_soon();
+        if is_faulty == was_faulty {
+            return;
+        } else if is_faulty {
+            checks.faulty.insert(node, self.cx.now);
+        } else {
+            checks.faulty.remove(&node);
+            checks.due.retain(|it| it.purpose != Purpose::Doubt || it.run.start.node != node);
+            checks.doubts.forget(node);
+        }
+        self.cx.push_soon();
+        if node == self.cx.me {
+            self.review_stand_ins();
+        }
+    }
+
+    pub(super) fn weigh_cards(&mut self) {
+        self.follow_own_verdict();
+        let (me, now) = (self.cx.me, self.cx.mission_time());
+        let evidence = Evidence::new(&self.cx.ledger, &self.cx.fleet, now);
+        let variations = BTreeSet::from_iter(evidence.variations().map(|(k, how)| (k.into(), how)));
+        let (faults, wanted) = (Vec::from_iter(evidence.faults(now)), evidence.wanted_of(me));
+        for (node, fault) in faults {
+            let known = self.cx.ledger.trust(node).verdict;
+            if known.fault.is_none() {
+                self.cx.notice(Notice::Faulty(node));
+            }
+            self.give_verdict(node, Verdict { fault: Some(fault), ..known });
+        }
+        let checks = &mut self.work.checks;
+        let is_new = |kind: &&String| checks.variations.iter().all(|(it, _)| it != *kind);
+        for kind in BTreeSet::from_iter(variations.iter().map(|(kind, _)| kind).filter(is_new)) {
+            self.cx.notice(Notice::Varies(kind.clone()));
+        }
+        for it in &wanted {
+            let sheet = checks.card.sheet(it.kind.clone(), now);
+            if sheet.from < it.from && !sheet.has_differed() {
+                sheet.count_from(it.from);
+            }
+        }
+        checks.due.retain(|it| {
+            it.purpose != Purpose::Inquiry || !wanted.is_empty() || checks.card.is_faulty
+        });
+        if wanted.iter().any(|it| !checks.wanted.contains(it)) {
+            checks.picking.look_soon();
+        }
+        // A suspect must hear whether it has likes.
+        let is_awaited = !wanted.is_empty() && self.cx.ledger.card(me).is_none();
+        (checks.variations, checks.wanted, checks.has_news) = (variations, wanted, false);
+        checks.weigh_at = self.cx.now + WEIGHING_GAP * self.cx.fleet.nodes.len() as u64;
+        if is_awaited {
+            self.publish_card();
+        }
+    }
+
+    fn follow_own_verdict(&mut self) {
+        let Verdict { pardons, fault } = self.cx.ledger.trust(self.cx.me).verdict;
+        let card = &mut self.work.checks.card;
+        if card.pardons != pardons {
+            *card = Card { processor: card.processor, pardons, ..Card::default() };
+        } else if card.is_faulty == fault.is_some() {
+            return;
+        }
+        (card.is_faulty, card.calm) = (fault.is_some(), 0);
+        self.work.checks.picking.look_soon();
+        self.publish_card();
+    }
+
+    /// Call when none of this node's results is in doubt.
+    pub(super) fn end_probation(&mut self) {
+        let (card, me) = (&self.work.checks.card, self.cx.me);
+        let trust = self.cx.ledger.trust(me);
+        if card.is_faulty
+            && card.calm >= PROBATION
+            && (card.pardons, trust.ruling()) == (trust.verdict.pardons, Ruling::Judged)
+        {
+            self.pardon(me);
+            self.cx.notice(Notice::Trusted(me));
+        }
+    }
+
+    pub(super) fn review_stand_ins(&mut self) {
+        let (cx, checks) = (&*self.cx, &self.work.checks);
+        if !checks.is_faulty(cx.me) && checks.stand_ins.is_empty() {
+            return;
+        }
+        let is_near = |node| {
+            self.transport.peers().contains_key(&node)
+                || cx.age_of_news(node, cx.now).is_some_and(|age| age < STAND_IN_SILENCE)
+        };
+        let may_stand_in = |&node: &NodeId| {
+            checks.is_faulty(cx.me)
+                && !checks.is_faulty(node)
+                && !cx.is_retired(node)
+                && is_near(node)
+        };
+        let nodes = Vec::from_iter(cx.fleet.ids().filter(may_stand_in));
+        if nodes != checks.stand_ins {
+            self.work.checks.stand_ins = nodes;
+            self.review_all_duties();
+        }
+    }
+
+    /// Takes a check that has given these hashes twice, or the expected ones.
+    pub(super) fn conclude(&mut self, kind: &str, check: &Check, hashes: &[Hash]) {
+        let (me, maker, now) = (self.cx.me, check.run.start.node, self.cx.mission_time());
+        let (fault, wrong) = (self.cx.ledger.fault(maker), check.outputs(hashes, false));
+        if self.cx.ledger.fault(me).is_some_and(|it| !it.wavers) {
+            return;
+        }
+        for it in check.outputs(hashes, true).into_iter().filter(|_| fault.is_some()) {
+            self.cx.ledger.add_to_task(it.task, TaskCell::reproduction(it.run));
+        }
+        if wrong.is_empty() || self.is_expected_to_differ(kind, maker) {
+            return;
+        }
+        // A flag would have an open task of a varying kind run until it fails.
+        let is_the_makers_doing = fault.is_some() || {
+            let evidence = Evidence::new(&self.cx.ledger, &self.cx.fleet, now);
+            evidence.are_alike(me, maker) && evidence.is_steady(kind, maker)
+        };
+        for it in wrong.into_iter().filter(|_| is_the_makers_doing) {
+            self.cx.flag(it.task);
+            let verdict = self.cx.ledger.trust(maker).verdict;
+            if let Some((fault, made)) = verdict.fault.zip(it.made) {
+                let fault = Some(Fault { since: made.saturating_sub(LOOK_BACK), ..fault });
+                self.give_verdict(maker, Verdict { fault, ..verdict });
+            }
+        }
+    }
+}

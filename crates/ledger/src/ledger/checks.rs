@@ -1,0 +1,221 @@
+//! What each node has found by running finished tasks again.
+//!
+//! A *check* makes a stored result again and compares the hashes. If they differ it runs once more,
+//! which tells a node that *wavers* from a result that is *contradicted*.
+
+mod evidence;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::evidence::{Evidence, LOOK_BACK, Variation, Wanted};
+use super::runs::Shared;
+use super::values::Latest;
+use super::{Ledger, Shard, ShardKey};
+use crate::ids::NodeId;
+use crate::plan::Block;
+use crate::time::{Millis, SOL};
+
+/// A difference is put down to chance after so many checks that agree. A node that spoils 2% of its
+/// runs gets that far once in 3,000 times.
+pub const CALM: u16 = 200;
+/// Counts are halved this often.
+const HALF_LIFE: Millis = 7 * SOL;
+const MOST_KINDS: usize = 32;
+const MOST_MAKERS: usize = 64;
+const MOST_DIFFERENCE_BYTES: usize = 200;
+
+/// One node's checks. Times are mission times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Card {
+    /// Nodes with one number should give the same bytes for any program that is steady.
+    pub processor: u32,
+    /// As in the node's [verdict](super::trust::Verdict).
+    pub pardons: u32,
+    pub written: Millis,
+    /// The checks that have agreed since one did not, or since the node was found faulty.
+    pub calm: u16,
+    pub is_faulty: bool,
+    /// By [`kind_of`].
+    pub kinds: BTreeMap<String, Sheet>,
+}
+
+/// Its checks of one version of a kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sheet {
+    /// Its own runs since it last drew one for a check.
+    pub unchecked: u8,
+    pub used: Millis,
+    /// When the latest question about the kind arose. Agreements from before then are left out, since
+    /// new data or arguments may be what makes the bytes differ.
+    pub from: Millis,
+    /// Where the bytes differed last time, for people.
+    pub difference: Option<String>,
+    /// By the node that made the results.
+    pub tallies: BTreeMap<NodeId, Tally>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tally {
+    /// Those of the maker.
+    pub pardons: u32,
+    pub agreed: u16,
+    pub wavered: u16,
+    pub contradicted: u16,
+    /// The agreements since the last difference.
+    pub calm: u16,
+    /// When the earliest contradicted result was made.
+    pub earliest: Option<Millis>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Agreed,
+    /// The checker's own runs differed from each other.
+    Wavered,
+    /// They agreed with each other, and not with the result that was made at this time.
+    Contradicted(Millis),
+}
+
+/// `name`, or `name@version`.
+pub fn kind_of(block: &Block) -> String {
+    match &*block.kind_version {
+        "" => block.kind.clone(),
+        version => format!("{}@{version}", block.kind),
+    }
+}
+
+impl Tally {
+    pub fn differed(self) -> u32 {
+        u32::from(self.wavered) + u32::from(self.contradicted)
+    }
+
+    pub fn count(self) -> u32 {
+        u32::from(self.agreed) + self.differed()
+    }
+
+    fn is_open(self) -> bool {
+        self.differed() > 0 && self.calm < CALM
+    }
+
+    fn halve(&mut self, times: u32) {
+        for count in [&mut self.agreed, &mut self.wavered, &mut self.contradicted] {
+            *count = count.checked_shr(times).unwrap_or(0);
+        }
+        self.earliest = self.earliest.filter(|_| self.contradicted > 0);
+    }
+}
+
+impl Sheet {
+    pub fn has_differed(&self) -> bool {
+        self.tallies.values().any(|it| it.differed() > 0)
+    }
+
+    /// Takes up a question that arose then.
+    pub fn count_from(&mut self, time: Millis) {
+        self.from = time;
+        if !self.has_differed() {
+            self.tallies.clear();
+        }
+    }
+
+    pub fn count(&mut self, (maker, pardons): (NodeId, u32), outcome: Outcome, now: Millis) {
+        self.tallies.retain(|&it, tally| it != maker || tally.pardons == pardons);
+        if outcome != Outcome::Agreed && !self.tallies.values().any(|it| it.is_open()) {
+            self.count_from(now.max(self.from));
+        }
+        if self.tallies.len() >= MOST_MAKERS && !self.tallies.contains_key(&maker) {
+            let least = self.tallies.iter().min_by_key(|(_, it)| (it.differed(), it.agreed));
+            self.tallies.remove(&least.map_or(maker, |(&node, _)| node));
+        }
+        let tally = self.tallies.entry(maker).or_insert(Tally { pardons, ..Tally::default() });
+        if tally.count() >= u32::from(u16::MAX) {
+            tally.halve(1);
+        }
+        tally.calm = if outcome == Outcome::Agreed { tally.calm.saturating_add(1) } else { 0 };
+        match outcome {
+            Outcome::Agreed => tally.agreed += 1,
+            Outcome::Wavered => tally.wavered += 1,
+            Outcome::Contradicted(made) => {
+                tally.contradicted += 1;
+                tally.earliest = Some(tally.earliest.map_or(made, |known| known.min(made)));
+            }
+        }
+    }
+
+    pub fn describe(&mut self, mut difference: String) {
+        difference.truncate(difference.floor_char_boundary(MOST_DIFFERENCE_BYTES));
+        self.difference = Some(difference);
+    }
+}
+
+impl Card {
+    /// Makes room for it if need be.
+    pub fn sheet(&mut self, kind: String, now: Millis) -> &mut Sheet {
+        if self.kinds.len() >= MOST_KINDS && !self.kinds.contains_key(&kind) {
+            let oldest = self.kinds.iter().min_by_key(|(_, it)| it.used).map(|it| it.0.clone());
+            self.kinds.remove(&oldest.unwrap_or_default());
+        }
+        let sheet = self.kinds.entry(kind).or_default();
+        sheet.used = now;
+        sheet
+    }
+
+    pub fn has_differed(&self) -> bool {
+        self.kinds.values().any(Sheet::has_differed)
+    }
+
+    /// Dates it, and lets old checks fade.
+    pub fn date(&mut self, now: Millis) {
+        let times = (now / HALF_LIFE).saturating_sub(self.written / HALF_LIFE).min(16) as u32;
+        self.written = now;
+        for sheet in self.kinds.values_mut().filter(|_| times > 0) {
+            sheet.tallies.retain(|_, tally| {
+                tally.halve(times);
+                tally.count() > 0
+            });
+            sheet.difference = sheet.difference.take().filter(|_| sheet.has_differed());
+        }
+    }
+
+    pub(super) fn most_bytes(&self) -> usize {
+        let sheet = |(kind, it): (&String, &Sheet)| {
+            let text = kind.len() + it.difference.as_ref().map_or(0, String::len);
+            text + (it.tallies.len() + 1) * size_of::<Tally>()
+        };
+        self.kinds.iter().map(sheet).sum()
+    }
+}
+
+impl Ledger {
+    pub fn card(&self, node: NodeId) -> Option<&Shared<Latest<Card>>> {
+        match self.unfolded(ShardKey::Checks(node))? {
+            Shard::Checks(card) => Some(card),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_card_stays_small_and_its_differences_fade() {
+        let mut card = Card::default();
+        for k in 0..200 {
+            for maker in 0..200 {
+                let outcome = if maker == 7 { Outcome::Wavered } else { Outcome::Agreed };
+                card.sheet(format!("kind@{k}"), k).count((NodeId(maker), 0), outcome, k);
+            }
+        }
+        let last = &card.kinds["kind@199"];
+        assert_eq!((card.kinds.len(), last.tallies.len()), (MOST_KINDS, MOST_MAKERS));
+        assert_eq!(last.tallies[&NodeId(7)].wavered, 1);
+        card.date(HALF_LIFE - 1);
+        assert!(card.has_differed());
+        card.date(HALF_LIFE);
+        assert!(!card.has_differed());
+    }
+}

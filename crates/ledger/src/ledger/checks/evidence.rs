@@ -1,0 +1,396 @@
+//! What the cards say together: which kinds vary, which nodes are faulty, and what to check next.
+//!
+//! A difference may be the program's doing. So a node is compared only with its *likes*, which have the
+//! same processor, on the same kind, and by checks that were made since the question arose.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{CALM, Card, HALF_LIFE, Sheet, Tally};
+use crate::fleet::Fleet;
+use crate::ids::NodeId;
+use crate::ledger::Ledger;
+use crate::ledger::trust::{Fault, Ruling};
+use crate::time::{Millis, SOL};
+
+/// A node is faulty if luck explains its share of the differences less often than this.
+const LUCK: f64 = 1e-6;
+/// What it made this long before its first known wrong run is in doubt too.
+pub const LOOK_BACK: Millis = SOL;
+/// Nothing more is learned from a node's checks once so many have differed.
+const ENOUGH: u32 = 24;
+/// One or two differences may be a stray particle's.
+const SEVERAL: u32 = 3;
+/// A kind varies if it differs on one in this many like nodes, and at least two.
+const VARYING_SHARE: usize = 4;
+/// A suspect's checks are held against so many times as many of others, and each node gives a few.
+const CONTROLS: u32 = 8;
+/// A node that hears of a contradiction checks so many results of each side.
+const SECOND_OPINION: u32 = 64;
+/// A card that is no longer written does not fade, so it is left out after this.
+const CARD_LIFE: Millis = 4 * HALF_LIFE;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Variation {
+    /// Between runs, on nodes with this processor.
+    Runs(u32),
+    Processors,
+}
+
+/// Results of which more checks would settle a question.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub kind: String,
+    /// With `None`, any but the suspects'.
+    pub maker: Option<NodeId>,
+    /// When the question arose.
+    pub from: Millis,
+}
+
+/// What one node found of one node's results.
+#[derive(Clone, Copy)]
+struct Pair<'a> {
+    checker: NodeId,
+    maker: NodeId,
+    tally: Tally,
+    sheet: &'a Sheet,
+}
+
+/// How many checks there were, and how many of them count against a node.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sample {
+    all: u32,
+    bad: u32,
+}
+
+pub struct Evidence<'a> {
+    ledger: &'a Ledger,
+    fleet: &'a Fleet,
+    cards: BTreeMap<NodeId, &'a Card>,
+    faulty: BTreeSet<NodeId>,
+    /// By kind.
+    pairs: BTreeMap<&'a str, Vec<Pair<'a>>>,
+    variations: BTreeSet<(&'a str, Variation)>,
+}
+
+impl Sample {
+    fn of<'a>(pairs: impl Iterator<Item = Pair<'a>>, bad: fn(Tally) -> u16) -> Self {
+        pairs.fold(Self::default(), |sum, Pair { tally, .. }| Self {
+            all: sum.all + tally.count(),
+            bad: sum.bad + u32::from(bad(tally)),
+        })
+    }
+
+    /// The chance that so many of the bad checks fall to these, if all are alike: Fisher's exact test.
+    fn luck_beside(self, others: Self) -> f64 {
+        let ways = |n: u32, k: u32| -> f64 {
+            (0..k.min(n - k)).map(|i| (f64::from(n - i) / f64::from(i + 1)).ln()).sum()
+        };
+        let (all, bad) = (self.all + others.all, self.bad + others.bad);
+        let mut term = ways(self.all, self.bad) + ways(others.all, others.bad) - ways(all, bad);
+        let mut luck = term.exp();
+        for k in self.bad..bad.min(self.all) {
+            let more = f64::from(self.all - k) * f64::from(bad - k);
+            term += (more / (f64::from(k + 1) * f64::from(others.all + k + 1 - bad))).ln();
+            luck += term.exp();
+        }
+        luck
+    }
+}
+
+/// How many of these pairs have no node in common. One faulty node accounts for no more than one.
+fn independent(pairs: impl Iterator<Item = [NodeId; 2]>) -> usize {
+    let mut used = BTreeSet::new();
+    let take = |pair: &[NodeId; 2]| {
+        let is_new = pair.iter().all(|it| !used.contains(it));
+        used.extend(pair.iter().copied().filter(|_| is_new));
+        is_new
+    };
+    pairs.filter(take).count()
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(ledger: &'a Ledger, fleet: &'a Fleet, now: Millis) -> Self {
+        let card = |node| Some((node, &ledger.card(node)?.value));
+        let cards = BTreeMap::from_iter(fleet.ids().filter_map(card));
+        let pardons = |node| ledger.trust(node).verdict.pardons;
+        let mut pairs = BTreeMap::<_, Vec<_>>::new();
+        for (&checker, card) in &cards {
+            let is_current =
+                card.pardons == pardons(checker) && now.saturating_sub(card.written) < CARD_LIFE;
+            for (kind, sheet) in card.kinds.iter().filter(|_| is_current) {
+                let tallies = sheet.tallies.iter().filter(|(it, t)| t.pardons == pardons(**it));
+                let found = tallies.map(|(&maker, &tally)| Pair { checker, maker, tally, sheet });
+                pairs.entry(&**kind).or_default().extend(found);
+            }
+        }
+        let faulty = fleet.ids().filter(|&it| ledger.fault(it).is_some()).collect();
+        let mut it = Self { ledger, fleet, cards, faulty, pairs, variations: BTreeSet::new() };
+        let of_kind = |&kind| it.variations_of(kind).into_iter().map(move |how| (kind, how));
+        it.variations = it.pairs.keys().flat_map(of_kind).collect();
+        it
+    }
+
+    pub fn variations(&self) -> impl Iterator<Item = (&'a str, Variation)> {
+        self.variations.iter().copied()
+    }
+
+    /// Where a node that is not faulty saw the kind's bytes differ.
+    pub fn difference(&self, kind: &str) -> Option<&'a str> {
+        self.sound_pairs(kind).find_map(|it| it.sheet.difference.as_deref())
+    }
+
+    /// Each tally as it bears on its checker and on its maker, in the order of the kinds.
+    pub fn by_node(&self) -> impl Iterator<Item = (NodeId, &'a str, Tally, &'a Sheet)> {
+        let all = self.pairs.iter().flat_map(|(&kind, all)| all.iter().map(move |it| (kind, it)));
+        all.flat_map(|(kind, it @ &Pair { checker, maker, tally, sheet })| {
+            let made = Tally { wavered: 0, ..tally };
+            let (own, other) = match checker == maker || self.blames_checker(it) {
+                true => (tally, None),
+                false => (Tally { contradicted: 0, ..tally }, Some((maker, kind, made, sheet))),
+            };
+            [(checker, kind, own, sheet)].into_iter().chain(other)
+        })
+    }
+
+    fn blames_checker(&self, pair: &Pair<'_>) -> bool {
+        pair.checker != pair.maker && self.faulty.contains(&pair.checker)
+    }
+
+    fn pairs(&self, kind: &str) -> impl Iterator<Item = Pair<'a>> + Clone + use<'_, 'a> {
+        self.pairs.get(kind).into_iter().flatten().copied()
+    }
+
+    fn sound_pairs(&self, kind: &str) -> impl Iterator<Item = Pair<'a>> + Clone + use<'_, 'a> {
+        let is_sound = |node| !self.faulty.contains(&node);
+        self.pairs(kind).filter(move |it| is_sound(it.checker) && is_sound(it.maker))
+    }
+
+    fn processor(&self, node: NodeId) -> Option<u32> {
+        self.cards.get(&node).map(|card| card.processor)
+    }
+
+    pub fn are_alike(&self, a: NodeId, b: NodeId) -> bool {
+        a == b || self.processor(a).is_some_and(|it| self.processor(b) == Some(it))
+    }
+
+    fn has_no_like(&self, node: NodeId) -> bool {
+        let runs = |&it: &NodeId| {
+            it != node && self.fleet.node(it).slots > 0 && self.ledger.retired_at(it).is_none()
+        };
+        let mut others = self.fleet.ids().filter(runs);
+        others.all(|it| self.processor(it).is_some() && !self.are_alike(it, node))
+    }
+
+    fn variations_of(&self, kind: &str) -> Vec<Variation> {
+        let mut classes = BTreeMap::<_, (BTreeSet<_>, Vec<_>, u32)>::new();
+        let (mut across, mut is_odd_one_out) = (Vec::new(), false);
+        for Pair { checker, maker, tally, .. } in self.sound_pairs(kind) {
+            let (nodes, differing, count) =
+                classes.entry(self.cards[&checker].processor).or_default();
+            nodes.insert(checker);
+            if tally.wavered > 0 {
+                differing.push([checker; 2]);
+                *count += u32::from(tally.wavered);
+            }
+            if tally.contradicted > 0 && self.are_alike(checker, maker) {
+                differing.push([checker, maker]);
+                *count += u32::from(tally.contradicted);
+            } else if tally.contradicted > 0 && self.processor(maker).is_some() {
+                across.push([checker, maker]);
+                is_odd_one_out |= u32::from(tally.contradicted) >= SEVERAL
+                    && (self.has_no_like(checker) || self.has_no_like(maker));
+            }
+        }
+        classes.retain(|_, (nodes, differing, count)| {
+            independent(differing.iter().copied()) >= nodes.len().div_ceil(VARYING_SHARE).max(2)
+                || *count >= SEVERAL && self.has_no_like(differing[0][0])
+        });
+        if classes.is_empty() && (is_odd_one_out || independent(across.into_iter()) >= 2) {
+            return vec![Variation::Processors];
+        }
+        classes.into_keys().map(Variation::Runs).collect()
+    }
+
+    /// Whether runs of the kind on these two nodes, which may be one, are known to differ anyway.
+    fn varies(&self, kind: &str, a: NodeId, b: NodeId) -> bool {
+        let has = |how| self.variations.contains(&(kind, how));
+        [a, b].into_iter().filter_map(|it| self.processor(it)).any(|it| has(Variation::Runs(it)))
+            || has(Variation::Processors) && !self.are_alike(a, b)
+    }
+
+    /// The pairs in which a difference would mean something.
+    fn telling(&self, kind: &'a str) -> impl Iterator<Item = Pair<'a>> + Clone + use<'_, 'a> {
+        self.pairs(kind).filter(move |it| !self.varies(kind, it.checker, it.maker))
+    }
+
+    fn wavering(&self, kind: &'a str, node: NodeId) -> Sample {
+        Sample::of(self.telling(kind).filter(|it| it.checker == node), |it| it.wavered)
+    }
+
+    /// How the node's likes have wavered since its question arose.
+    fn controls_of_wavering(&self, kind: &'a str, node: NodeId) -> Sample {
+        let from = self.cards[&node].kinds.get(kind).map_or(0, |it| it.from);
+        let is_control = |it: &Pair<'_>| {
+            it.checker != node
+                && !self.faulty.contains(&it.checker)
+                && self.are_alike(it.checker, node)
+                && (it.sheet.from >= from || it.sheet.has_differed())
+        };
+        Sample::of(self.telling(kind).filter(is_control), |it| it.wavered)
+    }
+
+    /// How the same checker has contradicted the maker's likes.
+    fn controls_of_contradiction(&self, kind: &'a str, pair: Pair<'_>) -> Sample {
+        let is_control = |it: &Pair<'_>| {
+            it.checker == pair.checker
+                && ![pair.checker, pair.maker].contains(&it.maker)
+                && !self.faulty.contains(&it.maker)
+                && self.are_alike(it.maker, pair.maker)
+        };
+        Sample::of(self.pairs(kind).filter(is_control), |it| it.contradicted)
+    }
+
+    fn contradictions(&self, kind: &'a str) -> impl Iterator<Item = Pair<'a>> {
+        self.telling(kind).filter(|it| {
+            it.tally.contradicted > 0 && it.checker != it.maker && !self.blames_checker(it)
+        })
+    }
+
+    /// Whether a kind has so clean a record that a difference in this node's result is not its doing.
+    pub fn is_steady(&self, kind: &str, maker: NodeId) -> bool {
+        let others = self.sound_pairs(kind).filter(|it| it.maker != maker && it.checker != maker);
+        others.clone().all(|it| it.tally.differed() == 0)
+            && Sample::of(others, |_| 0).all >= SECOND_OPINION / 2
+    }
+
+    /// Those that are shown to be faulty, also if that is known.
+    pub fn faults(&self, now: Millis) -> impl Iterator<Item = (NodeId, Fault)> {
+        let mut suspects = BTreeSet::new();
+        for &kind in self.pairs.keys() {
+            let wavering = self.telling(kind).filter(|it| it.tally.wavered > 0);
+            suspects.extend(wavering.map(|it| it.checker));
+            suspects.extend(self.contradictions(kind).map(|it| it.maker));
+        }
+        suspects.into_iter().filter_map(move |node| Some((node, self.fault_of(node, now)?)))
+    }
+
+    fn fault_of(&self, node: NodeId, now: Millis) -> Option<Fault> {
+        let (mut by_itself, mut by_others, mut wavered) = (1.0, 1.0, 0);
+        let (mut accusers, mut first) = (BTreeSet::new(), now);
+        for &kind in self.pairs.keys() {
+            let own = self.wavering(kind, node);
+            if own.bad > 0 {
+                by_itself *= own.luck_beside(self.controls_of_wavering(kind, node));
+                wavered += own.bad;
+            }
+            for pair in self.contradictions(kind).filter(|it| it.maker == node) {
+                let own = Sample::of([pair].into_iter(), |it| it.contradicted);
+                by_others *= own.luck_beside(self.controls_of_contradiction(kind, pair));
+                accusers.insert(pair.checker);
+            }
+            let about = self.telling(kind).filter(|it| it.maker == node && it.tally.differed() > 0);
+            first =
+                about.map(|it| it.tally.earliest.unwrap_or(it.sheet.from)).fold(first, Ord::min);
+        }
+        let (since, wavers) = (first.saturating_sub(LOOK_BACK), wavered >= SEVERAL);
+        match self.ledger.trust(node) {
+            trust if trust.ruling() == Ruling::Trusted => None,
+            trust if let Some(known) = trust.verdict.fault => Some(Fault { wavers, ..known }),
+            // A lone accuser may be the faulty one.
+            _ if by_itself < LUCK || by_others < LUCK && accusers.len() > 1 => {
+                Some(Fault { found: now, since, wavers })
+            }
+            _ => None,
+        }
+    }
+
+    fn is_in_question(&self, node: NodeId) -> bool {
+        !self.faulty.contains(&node) && self.ledger.trust(node).ruling() == Ruling::Judged
+    }
+
+    /// What this node should check beyond its usual share.
+    pub fn wanted_of(&self, me: NodeId) -> Vec<Wanted> {
+        let mut wanted = Vec::new();
+        // Its wavering shows in any kind, and its own results are the most that it has.
+        let own =
+            self.pairs.keys().flat_map(|kind| self.telling(kind)).filter(|it| it.checker == me);
+        let (wavered, contradicted) = own.fold((0, 0), |(a, b), Pair { maker, tally, .. }| {
+            (
+                a + u32::from(tally.wavered),
+                b + u32::from(tally.contradicted) * u32::from(maker == me),
+            )
+        });
+        let doubts_itself = self.is_in_question(me)
+            && (1..ENOUGH).contains(&wavered.max(contradicted))
+            && self.cards[&me].calm < CALM;
+        for &kind in self.pairs.keys().filter(|_| !self.faulty.contains(&me)) {
+            let mut want = |maker, from| wanted.push(Wanted { kind: kind.into(), maker, from });
+            if doubts_itself && !self.varies(kind, me, me) {
+                want(Some(me), 0);
+            }
+            if let Some(from) = self.lacks_controls(kind, me) {
+                want(None, from);
+            }
+            let mine = |maker| self.pairs(kind).find(|it| (it.checker, it.maker) == (me, maker));
+            let open = self.contradictions(kind).filter(|it| it.tally.is_open());
+            let sides = open
+                .filter(|it| self.is_in_question(it.maker))
+                .flat_map(|it| [(it.maker, it.sheet.from), (it.checker, it.sheet.from)]);
+            for (side, from) in BTreeMap::from_iter(sides) {
+                if side == me || self.varies(kind, me, side) {
+                    continue;
+                }
+                let pair = mine(side).filter(|it| it.sheet.from >= from || it.sheet.has_differed());
+                let tally = pair.map_or_else(Tally::default, |it| it.tally);
+                if tally.differed() < ENOUGH && (tally.is_open() || tally.count() < SECOND_OPINION)
+                {
+                    want(Some(side), from);
+                }
+                if let Some(pair) = pair.filter(|it| it.tally.contradicted > 0)
+                    && self.controls_of_contradiction(kind, pair).all < 2 * tally.count() + CONTROLS
+                {
+                    want(None, from);
+                }
+            }
+        }
+        wanted
+    }
+
+    /// When the latest question arose about a like node's wavering, if this node owes it checks.
+    fn lacks_controls(&self, kind: &'a str, me: NodeId) -> Option<Millis> {
+        let sheet = self.cards.get(&me).and_then(|card| card.kinds.get(kind));
+        let lacks = |it: &Pair<'_>| {
+            let is_fresh = sheet.is_some_and(|own| own.from >= it.sheet.from || own.has_differed());
+            let given = if is_fresh { self.wavering(kind, me).all } else { 0 };
+            let theirs = self.wavering(kind, it.checker).all;
+            given < CONTROLS
+                || given < 2 * theirs.min(CALM.into())
+                    && self.controls_of_wavering(kind, it.checker).all < CONTROLS * theirs
+        };
+        let suspects = self.telling(kind).filter(|it| {
+            it.tally.wavered > 0
+                && it.checker != me
+                && self.cards[&it.checker].calm < CALM
+                && self.is_in_question(it.checker)
+                && self.processor(me).is_none_or(|_| self.are_alike(it.checker, me))
+        });
+        suspects.filter(lacks).map(|it| it.sheet.from).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn luck_is_the_tail_of_the_hypergeometric_distribution() {
+        let luck = |(all, bad), others: (u32, u32)| {
+            Sample { all, bad }.luck_beside(Sample { all: others.0, bad: others.1 })
+        };
+        // The lady who tastes tea, with no mistake and with one.
+        assert!((luck((4, 4), (4, 0)) - 1.0 / 70.0).abs() < 1e-12);
+        assert!((luck((4, 3), (4, 1)) - 17.0 / 70.0).abs() < 1e-12);
+        assert!((luck((30, 30), (0, 0)) - 1.0).abs() < 1e-12);
+        assert!((luck((9_000, 0), (60_000, 50_000)) - 1.0).abs() < 1e-6);
+    }
+}
