@@ -111,7 +111,7 @@ fn play_with(
                 }
                 Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest))),
                 Effect::Run(Job { id, name, run, .. }) => {
-                    assert!(run.attempt < 20, "{name} is run again and again");
+                    assert!(run.is_check() || run.attempt < 20, "{name} is run again and again");
                     Some((
                         at,
                         Event::Finished {

@@ -28,6 +28,7 @@ mod opening;
 mod panics;
 pub mod places;
 mod process;
+mod processor;
 mod programs;
 mod putting;
 mod retirement;

@@ -27,6 +27,10 @@ pub struct Options {
     pub failing: BTreeMap<String, f64>,
     /// For some nodes, by name, whose runs are all unsure: the share of outputs that are cut.
     pub unsure: BTreeMap<String, f64>,
+    /// By the name of a kind whose runs give different bytes on sound nodes.
+    pub varying: BTreeMap<String, Varying>,
+    /// By the name of a node whose processor is not number 0.
+    pub processors: BTreeMap<String, u32>,
     pub mishaps: Mishaps,
     /// Every longer letter is lost, as where datagrams are lost in bursts.
     pub longest_surviving_letter: u64,
@@ -53,6 +57,16 @@ pub struct Options {
     pub hash_steps: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Varying {
+    /// Of its runs, each of which gives bytes of its own.
+    pub share: f64,
+    /// That happens only on nodes with this processor, as when it takes several threads.
+    pub only_on: Option<u32>,
+    /// Each processor has its own answer.
+    pub by_processor: bool,
+}
+
 /// What goes wrong in the post, each for a share of the letters. By default, nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Mishaps {
@@ -75,6 +89,8 @@ impl Default for Options {
             aim_crashes: false,
             failing: BTreeMap::new(),
             unsure: BTreeMap::new(),
+            varying: BTreeMap::new(),
+            processors: BTreeMap::new(),
             mishaps: Mishaps::default(),
             longest_surviving_letter: u64::MAX,
             allowance: None,

@@ -292,11 +292,16 @@ impl Bench {
         let hash = Hash::of(&postcard::to_stdvec(&recipe).unwrap());
         let unsure = self.unsure.contains(&index);
         let run = job.run.of_result(unsure);
+        let blob = Blob { hash, size: 1000, tree: false };
+        let finished = Event::Finished { job: job.id, output: Staged(0), blob, unsure };
+        if job.is_check() {
+            self.handle(index, finished);
+            return true;
+        }
         let earlier = self.runs.insert((job.task, run), Outcome { hash, inputs, wrong });
         assert!(job.run.attempt < 20, "{} is run again and again", job.name);
         assert_eq!(earlier, None, "two runs of {} share an id", job.name);
-        let blob = Blob { hash, size: 1000, tree: false };
-        self.handle(index, Event::Finished { job: job.id, output: Staged(0), blob, unsure });
+        self.handle(index, finished);
         true
     }
 

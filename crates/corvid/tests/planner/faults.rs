@@ -102,3 +102,39 @@ fn a_task_that_kills_its_node_is_set_aside_and_the_others_finish() {
     }
     assert!(deaths > 0);
 }
+
+#[test]
+fn a_node_that_runs_a_program_wrongly_has_its_results_flagged_and_gets_no_more_work() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 2\n\
+         [kind.sum]\ncommand = ['sh', '-c', 'echo 4$($SLIP) > \"$0\"', '{output}']\n\
+         checks_writes = true\nenvironment = { SLIP = 'true' }",
+    );
+    basin.upgrade("r3", |fleet| fleet.replace("SLIP = 'true'", "SLIP = 'date +%s%N'"));
+    let throttle = |lasting| {
+        for node in ["r1", "r2"] {
+            basin.run(node, &format!("throttle 0 --for {lasting}")).exits(0);
+        }
+    };
+    let all_accepted = |plan: &str, count| {
+        let counts = |ran: &Ran| ran.json()["answer"]["counts"]["accepted"] == count;
+        basin.until("r1", &format!("status {plan} --json"), counts);
+    };
+    throttle("1d");
+    basin.submit("r1", "early", &[("early/{1..60}", "sum", "inputs = []")]).exits(0);
+    all_accepted("early", 60);
+    // With no other node's checks beside its own, the program may be to blame.
+    assert!(basin.run("r1", "flags --json").names().is_empty());
+    throttle("0s");
+    basin.until("r1", "flags --json", |ran| ran.names().len() == 60);
+
+    basin.until("r3", "flags --json", |ran| ran.names().len() == 60);
+    basin.restart("r3");
+    basin.until("r3", "nodes --json --stale", |ran| ran.json()["as_of"]["links"] == 2);
+    basin.submit("r1", "late", &[("late/{1..20}", "sum", "inputs = []\nnear = 'r3'")]).exits(0);
+    all_accepted("late", 20);
+    assert_eq!(basin.run("r1", "flags --json").names().len(), 60);
+    for number in 1..=20 {
+        assert_eq!(basin.run("r1", &format!("get late/{number}")).exits(0).out, "4\n");
+    }
+}

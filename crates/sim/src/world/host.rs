@@ -64,6 +64,8 @@ pub struct Host {
     pub(super) wall_jump: i64,
     /// Until when, and for what share of its runs.
     pub(super) wrong_results: (Micros, f64),
+    /// The same for a stuck bit, and its share of the tasks.
+    pub(super) stuck_bit: (Micros, f64),
     pub(super) is_traced: bool,
     /// It was in a world that stopped at a breach, so it cannot go on.
     pub(super) is_halted: bool,
@@ -119,6 +121,7 @@ impl Host {
             wall: Clock::start(0, 0.0),
             wall_jump: 0,
             wrong_results: (0, 0.0),
+            stuck_bit: (0, 0.0),
             is_traced: options.trace.contains(&spec.name),
             is_halted: false,
         }

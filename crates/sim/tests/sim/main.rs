@@ -3,6 +3,7 @@
 mod afar;
 mod basins;
 mod cases;
+mod checks;
 mod claims;
 mod collapse;
 mod cramped;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Inspector;
-use crate::ids::{NodeId, TaskId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::checks::{Evidence, Variation};
 use crate::ledger::trust::Trust;
 
@@ -80,6 +80,16 @@ impl Inspector<'_> {
 
     /// As of the last count, which is at most half an hour old.
     pub fn results_in_doubt(&self, node: NodeId) -> u64 {
-        self.node.work.checks().results_in_doubt(node)
+        let counts = self.node.work.checks().results_in_doubt().get(&node);
+        counts.into_iter().flatten().map(|(_, &count)| u64::from(count)).sum()
+    }
+
+    /// The same for all nodes, by plan.
+    pub fn plans_in_doubt(&self) -> BTreeMap<PlanId, u32> {
+        let mut plans = BTreeMap::new();
+        for (&plan, count) in self.node.work.checks().results_in_doubt().values().flatten() {
+            *plans.entry(plan).or_default() += count;
+        }
+        plans
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::picking::{A_LOOK, HELPING_PATIENCE, REST_A_RESULT};
 use super::{Check, Checks, Purpose};
-use crate::ids::{NameKey, NodeId, RunId, TaskId};
+use crate::ids::{NameKey, NodeId, PlanId, RunId, TaskId};
 use crate::ledger::runs::digest_of;
 use crate::ledger::trust::Fault;
 use crate::node::access::{Lookup, WorkMut};
@@ -24,8 +24,8 @@ const LONGEST: Millis = 7 * SOL;
 
 #[derive(Debug, Default)]
 pub struct Doubts {
-    /// How many accepted results each faulty node had in doubt at the last look.
-    counts: BTreeMap<NodeId, u64>,
+    /// How many accepted results each faulty node had in doubt at the last look, by plan.
+    counts: BTreeMap<NodeId, BTreeMap<PlanId, u32>>,
     /// Those that this node has done what it can for.
     tried: BTreeSet<TaskId>,
     rests_until: Millis,
@@ -44,8 +44,8 @@ impl Doubts {
 }
 
 impl Checks {
-    pub fn results_in_doubt(&self, node: NodeId) -> u64 {
-        self.doubts.counts.get(&node).copied().unwrap_or(0)
+    pub fn results_in_doubt(&self) -> &BTreeMap<NodeId, BTreeMap<PlanId, u32>> {
+        &self.doubts.counts
     }
 }
 
@@ -88,8 +88,11 @@ impl WorkMut<'_> {
         for (node, heard) in checks.faulty.clone() {
             let Some(fault) = self.cx.ledger.fault(node) else { continue };
             let doubtful = self.doubtful(node, fault, &mut effort);
-            let accepted = doubtful.iter().filter(|it| self.cx.is_closed(it.0)).count();
-            self.work.checks.doubts.counts.insert(node, accepted as u64);
+            let mut counts = BTreeMap::new();
+            for (task, ..) in doubtful.iter().filter(|it| self.cx.is_closed(it.0)) {
+                *counts.entry(task.plan).or_default() += 1;
+            }
+            self.work.checks.doubts.counts.insert(node, counts);
             if doubtful.is_empty() && node == self.cx.me {
                 self.end_probation();
             }

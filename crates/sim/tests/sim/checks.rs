@@ -1,0 +1,255 @@
+//! A node that computes wrongly, and kinds whose bytes vary on sound nodes.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Command;
+use corvid_core::ledger::checks::Variation;
+use corvid_core::ledger::trust::Ruling;
+use corvid_core::node::inspect::Inspector;
+use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Options, Script, Simulation, Varying};
+
+use crate::{FAST, Outcome, audited};
+
+const BAD: NodeId = NodeId(0);
+const HOME: NodeId = NodeId(4);
+const NODES: [NodeId; 5] = [BAD, NodeId(1), NodeId(2), NodeId(3), HOME];
+const ONE_OUTPUT: &str = "output_size = '1 kB'";
+
+/// Each takes a minute, so the fleet does 300 an hour.
+fn tasks(name: &str, count: u32, keys: &str) -> String {
+    let deadline = if keys.contains("deadline") { "" } else { "deadline = '2 sol'" };
+    format!(
+        "[[tasks]]\nname = '{name}/{{1..{count}}}'\nkind = 'work'\nruntime = '1m'\n{deadline}\n{keys}\n"
+    )
+}
+
+fn script() -> Script {
+    Script::new().rovers(4, "64 GB").landers(1)
+}
+
+fn linked(script: Script, options: Options) -> Simulation {
+    let mut world = script.start_exactly(options);
+    world.connect_all(&NODES, FAST);
+    world
+}
+
+fn with_fault(fault: FaultKind, count: u32, keys: &str) -> Simulation {
+    let mut world =
+        linked(script().submit("lander-1", &tasks("t", count, keys)), Options::default());
+    world.inject(BAD, fault);
+    world
+}
+
+fn spoils(share: f64) -> FaultKind {
+    FaultKind::WrongResults { share, lasting: 9 * SOL }
+}
+
+fn view(world: &Simulation, node: NodeId) -> Inspector<'_> {
+    world.node(node).unwrap().inspect(0)
+}
+
+fn faulty(world: &Simulation) -> Vec<NodeId> {
+    NODES.into_iter().filter(|&it| view(world, HOME).is_faulty(it)).collect()
+}
+
+fn await_verdict(world: &mut Simulation, patience: Millis) -> Outcome {
+    assert!(world.wait_for(patience, |it| !faulty(it).is_empty())?, "no verdict");
+    assert_eq!(faulty(world), [BAD]);
+    Ok(())
+}
+
+/// Those of the plan's accepted results that the node made.
+fn made_by(world: &Simulation, node: NodeId, plan: usize) -> usize {
+    let (ledger, plan) = (world.node(HOME).unwrap().ledger(), world.plan_id(plan).unwrap());
+    let cells = ledger.tasks(plan, 0..ledger.header(plan).unwrap().tasks);
+    let theirs = cells.filter(|(_, cell)| cell.accepted.iter().any(|it| it.start.node == node));
+    theirs.map(|(tasks, _)| tasks.len()).sum()
+}
+
+/// Gives how many wrong results were accepted, and how many tasks are flagged.
+fn all_wrong_ones_are_flagged(world: Simulation) -> (u64, u64) {
+    assert_eq!(view(&world, HOME).results_in_doubt(BAD), 0);
+    let report = audited(world);
+    assert!(report.undetected > 0 && report.undetected == report.flagged_too_late, "{report}");
+    assert_eq!(report.accepted, report.tasks, "{report}");
+    (report.undetected, report.flagged)
+}
+
+#[test]
+fn sound_nodes_spend_under_3_percent_on_checks_and_some_check_each_other() -> Outcome {
+    let mut world =
+        linked(script().submit("lander-1", &tasks("t", 5000, ONE_OUTPUT)), Options::default());
+    world.run_until(22 * HOUR)?;
+    let ledger = world.node(HOME).unwrap().ledger();
+    let (mut own, mut others) = (0, 0);
+    for node in NODES {
+        for (&maker, tally) in &ledger.card(node).unwrap().value.kinds["work"].tallies {
+            *if maker == node { &mut own } else { &mut others } += tally.agreed;
+        }
+    }
+    assert!((90..=100).contains(&own) && (5..50).contains(&others), "{own} and {others}");
+    let report = audited(world);
+    assert_eq!((report.on_time, report.flagged), (5000, 0));
+    assert!(report.slot_s < 5000.0 * 60.0 * 1.03, "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_spoils_any_share_of_its_runs_is_found_and_only_its_wrong_results_are_flagged()
+-> Outcome {
+    for (share, count) in [(0.03, 12_000), (0.2, 4000), (1.0, 2000)] {
+        let mut world = with_fault(spoils(share), count, ONE_OUTPUT);
+        await_verdict(&mut world, 2 * SOL)?;
+        world.run_for(HOUR)?;
+        let made = made_by(&world, BAD, 0);
+        world.run_until(3 * SOL)?;
+        assert_eq!((made_by(&world, BAD, 0), faulty(&world)), (made, vec![BAD]), "at {share}");
+        let (wrong, flagged) = all_wrong_ones_are_flagged(world);
+        assert!(flagged <= wrong + 5, "{flagged} flags for {wrong} at {share}");
+    }
+    Ok(())
+}
+
+#[test]
+fn every_output_of_a_process_is_checked() -> Outcome {
+    let keys = "outputs.cloud = { size = '2 kB' }\noutputs.preview = { size = '1 kB' }";
+    let mut world = with_fault(spoils(0.2), 2000, keys);
+    await_verdict(&mut world, SOL)?;
+    world.run_until(2 * SOL)?;
+    let (wrong, flagged) = all_wrong_ones_are_flagged(world);
+    assert!(flagged <= wrong + 5, "{flagged} flags for {wrong}");
+    Ok(())
+}
+
+#[test]
+fn what_only_a_dead_node_could_check_is_flagged() -> Outcome {
+    let plan = tasks("own", 200, "output_size = '1 kB'\nnodes = ['rover-1']\npriority = 9")
+        + &tasks("t", 2000, ONE_OUTPUT);
+    let mut world = linked(script().submit("lander-1", &plan), Options::default());
+    world.run_until(3 * HOUR + 30 * MINUTE)?;
+    world.inject(BAD, spoils(1.0));
+    await_verdict(&mut world, SOL)?;
+    world.inject(BAD, FaultKind::Destroy);
+    let first = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    world.run_for(11 * HOUR)?;
+    assert!(view(&world, HOME).is_in_doubt(first) && !world.audit().was_flagged("own/1"));
+    world.run_for(2 * HOUR)?;
+    assert!(!view(&world, HOME).is_in_doubt(first) && world.audit().was_flagged("own/1"));
+    all_wrong_ones_are_flagged(world);
+    Ok(())
+}
+
+#[test]
+fn a_verdict_outlasts_a_restart_until_trust_is_earned_back() -> Outcome {
+    let fault = FaultKind::WrongResults { share: 0.3, lasting: SOL };
+    let mut world = with_fault(fault, 3000, ONE_OUTPUT);
+    await_verdict(&mut world, 12 * HOUR)?;
+    world.run_for(MINUTE)?;
+    world.cut_all(&NODES);
+    world.inject(BAD, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * MINUTE)?;
+    assert!(view(&world, BAD).is_faulty(BAD));
+    world.connect_all(&NODES, FAST);
+    world.run_until(SOL + 12 * HOUR)?;
+    assert_eq!(faulty(&world), [BAD]);
+    assert!(world.wait_for(SOL, |it| faulty(it).is_empty())?);
+    world.run_for(SOL)?;
+    assert_eq!(faulty(&world), []);
+    all_wrong_ones_are_flagged(world);
+    Ok(())
+}
+
+#[test]
+fn a_distrusted_node_runs_only_what_no_other_can_until_it_is_trusted() -> Outcome {
+    let later =
+        |at, name| format!("[[submit]]\nat = '{at}'\nnode = 'lander-1'\nplan = '{name}.toml'");
+    let near = "output_size = '1 kB'\nnear = 'rover-1'";
+    let mut script = script();
+    for (at, name, keys) in [
+        ("10m", "any", near),
+        ("10m", "own", "output_size = '1 kB'\nnodes = ['rover-1']"),
+        ("5h", "after", near),
+    ] {
+        let text = format!("name = '{name}'\n{}", tasks(name, 30, keys));
+        script = script.with(&later(at, name)).file(&format!("{name}.toml"), &text);
+    }
+    let mut world = linked(script, Options::default());
+    world.command(HOME, Command::Rule { node: BAD, ruling: Ruling::Distrusted })?;
+    world.run_until(4 * HOUR)?;
+    assert_eq!((made_by(&world, BAD, 0), made_by(&world, BAD, 1)), (0, 30));
+    assert_eq!(world.audit().runners("own/1"), [BAD, BAD]);
+    world.command(HOME, Command::Rule { node: BAD, ruling: Ruling::Trusted })?;
+    world.run_until(SOL)?;
+    assert!(made_by(&world, BAD, 2) > 0);
+    let report = audited(world);
+    assert_eq!((report.on_time, report.flagged), (90, 0));
+    Ok(())
+}
+
+#[test]
+fn an_operator_s_trust_holds_against_the_checks_and_their_verdict_returns_with_its_end() -> Outcome
+{
+    let mut world = with_fault(spoils(0.5), 6000, ONE_OUTPUT);
+    await_verdict(&mut world, SOL)?;
+    world.command(HOME, Command::Rule { node: BAD, ruling: Ruling::Trusted })?;
+    assert!(!world.wait_for(8 * HOUR, |it| !faulty(it).is_empty())?);
+    world.command(HOME, Command::Rule { node: BAD, ruling: Ruling::Judged })?;
+    await_verdict(&mut world, 8 * HOUR)
+}
+
+#[test]
+fn a_kind_that_varies_is_named_and_blames_nobody() -> Outcome {
+    let random = |share| Varying { share, ..Varying::default() };
+    let by_processor = Varying { by_processor: true, ..Varying::default() };
+    for (varying, odd, how) in [
+        (random(1.0), &[][..], Variation::Runs(0)),
+        (random(0.05), &[], Variation::Runs(0)),
+        (Varying { only_on: Some(1), ..random(0.5) }, &["rover-1", "rover-2"], Variation::Runs(1)),
+        (Varying { only_on: Some(1), ..random(0.5) }, &["rover-1"], Variation::Runs(1)),
+        (by_processor, &["rover-1", "rover-2"], Variation::Processors),
+        (by_processor, &["lander-1"], Variation::Processors),
+    ] {
+        let processors = odd.iter().map(|&it| (it.into(), 1)).collect();
+        let options = Options {
+            varying: [("work".into(), varying)].into(),
+            processors,
+            ..Options::default()
+        };
+        let mut world = linked(script().submit("lander-1", &tasks("t", 5000, ONE_OUTPUT)), options);
+        assert!(!world.wait_for(SOL, |it| !faulty(it).is_empty())?, "{varying:?}");
+        let named = Vec::from_iter(view(&world, HOME).varying_kinds().into_iter().map(|it| it.how));
+        assert_eq!(named, [how], "{varying:?} on {odd:?}");
+        let report = world.stop();
+        assert!(report.on_time == 5000 && report.flagged < 5, "{varying:?}: {report}");
+        assert!(report.slot_s < 5000.0 * 60.0 * 1.1, "{varying:?}: {report}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_check_gives_way_to_urgent_work_and_keeps_to_the_budget() -> Outcome {
+    let long = tasks("t", 50, "output_size = '1 kB'\ndeadline = '9 sol'").replace("'1m'", "'1h'");
+    let urgent = tasks("u", 1, "output_size = '1 kB'\npriority = 9\ndeadline = '10m'");
+    let lone = |keys| {
+        let rover =
+            Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}"));
+        rover.submit("rover-1", &long)
+    };
+    let submit = "[[submit]]\nat = '3010m'\nnode = 'rover-1'\nplan = 'u.toml'";
+    let mut world = lone("").with(submit).file("u.toml", &format!("name = 'u'\n{urgent}")).start();
+    let checks = |world: &Simulation| {
+        (1..=50).map(|k| world.audit().runners(&format!("t/{k}")).len()).sum::<usize>() - 50
+    };
+    world.run_until(3015 * MINUTE)?;
+    assert_eq!(world.audit().runners("u/1"), [BAD]);
+    world.run_for(2 * HOUR)?;
+    assert_eq!(view(&world, BAD).checks()[&BAD][0].agreed, 1);
+
+    let mut world = lone("budget = '630m'").start();
+    world.run_until(5 * SOL - MINUTE)?;
+    assert_eq!(checks(&world), 0);
+    world.run_for(2 * HOUR)?;
+    assert_eq!(checks(&world), 1);
+    Ok(())
+}
