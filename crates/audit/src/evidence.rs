@@ -68,6 +68,8 @@ pub enum Evidence {
     SaidSaved(PackId),
     /// A task's process ended, or was killed.
     Ran(Run),
+    /// The same for a check, whose output is thrown away.
+    Checked(Run),
     /// A fault replaced the disk with one that holds these packs whole: none after `destroy` or
     /// `wipe`, the old ones after `rollback`.
     DiskReplaced(Vec<SharedManifest>),

@@ -46,6 +46,8 @@ pub struct Progress {
     pub journeys: PerTask<Journey>,
     /// When an output first was readable on a `deliver` node.
     pub delivered: FxHashMap<(Task, NodeId), Millis>,
+    /// The slot time that went into checks.
+    pub checking: Millis,
     /// For each node, its slot time in each period.
     busy: Vec<Vec<Millis>>,
 }
@@ -76,16 +78,26 @@ impl Journey {
 impl Progress {
     pub fn new(tasks: &Tasks, fleet: &Fleet) -> Self {
         let busy = vec![Vec::new(); fleet.nodes.len()];
-        Self { journeys: PerTask::new(tasks), delivered: FxHashMap::default(), busy }
+        Self { journeys: PerTask::new(tasks), delivered: FxHashMap::default(), checking: 0, busy }
     }
 
     pub fn ran(&mut self, ended: Millis, node: NodeId, task: Task, run: &Run, block: &Block) {
         let (began, gave_output) = (run.began, run.output.is_some());
         self.journeys[task].runs.push(Attempt { node, began, ended, gave_output });
         self.journeys[task].stays = block.is_on_request();
-        if block.rides() {
-            return;
+        if !block.rides() {
+            self.occupy(node, began, ended);
         }
+    }
+
+    pub fn checked(&mut self, ended: Millis, node: NodeId, run: &Run, block: &Block) {
+        if !block.rides() {
+            self.checking += ended.saturating_sub(run.began);
+            self.occupy(node, run.began, ended);
+        }
+    }
+
+    fn occupy(&mut self, node: NodeId, began: Millis, ended: Millis) {
         let busy = &mut self.busy[node.index()];
         busy.resize(busy.len().max((ended / PERIOD) as usize + 1), 0);
         for period in began / PERIOD..=ended / PERIOD {

@@ -35,6 +35,7 @@ pub struct Report {
     pub duplicate_share: f64,
     pub slot_s: f64,
     pub wasted_slot_s: f64,
+    pub check_slot_s: f64,
     pub most_runs: usize,
     /// How many tasks ran once, twice, and so on.
     pub tasks_by_runs: BTreeMap<usize, u64>,

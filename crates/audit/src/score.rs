@@ -130,7 +130,8 @@ impl Auditor {
             report.most_runs = report.most_runs.max(journey.runs.len());
             *report.tasks_by_runs.entry(journey.runs.len()).or_default() += 1;
         }
-        report.slot_s = spent as f64 / 1e3;
+        report.slot_s = (spent + self.progress.checking) as f64 / 1e3;
+        report.check_slot_s = self.progress.checking as f64 / 1e3;
         report.wasted_slot_s = wasted as f64 / 1e3;
         report.duplicate_share = wasted as f64 / spent.max(1) as f64;
     }

@@ -236,6 +236,8 @@ impl Reader<'_> {
 
     /// A run that was killed left no end. It is charged its whole runtime, or until its node died.
     fn ran(&self, run: Run, deaths: &[(NodeId, i64)], end_ns: i64) -> Dated {
+        let is_check = run.run.ends_with(corvid_core::ids::RunId::CHECK_ENDING);
+        let evidence = if is_check { Evidence::Checked } else { Evidence::Ran };
         let (Run { task: name, node, start_ns, end, .. }, scenario) = (run, self.scenario);
         let start_ns = self.ns(start_ns);
         let latest_end = || {
@@ -250,6 +252,6 @@ impl Reader<'_> {
         };
         let at_ns = end.map_or_else(latest_end, |end| self.ns(end.at_ns));
         let (began, output) = (self.scale.mission(start_ns), end.map(|end| end.output));
-        Dated { at_ns, node, evidence: Evidence::Ran(evidence::Run { name, began, output }) }
+        Dated { at_ns, node, evidence: evidence(evidence::Run { name, began, output }) }
     }
 }

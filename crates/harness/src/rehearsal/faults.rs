@@ -60,12 +60,16 @@ fn cues(faults: &[Fault], node: NodeId) -> Vec<Cue> {
 /// Tells the runs, and not the nodes, how long to take and when to give wrong bytes.
 pub fn write_world(stage: &Stage) -> Result<()> {
     let spell = |fault: &Fault| {
-        let FaultKind::WrongResults { share, lasting } = fault.kind else { return None };
+        let (share, lasting, is_stuck) = match fault.kind {
+            FaultKind::WrongResults { share, lasting } => (share, lasting, false),
+            FaultKind::StuckBit { share, lasting } => (share, lasting, true),
+            _ => return None,
+        };
         let [from_ns, to_ns] = [fault.at, fault.at + lasting].map(|at| stage.clock.host_ns_at(at));
         if stage.done.starts == 0 {
             stage.saw(from_ns, fault.node, Evidence::WrongResults { lasting });
         }
-        Some(WrongResults { node: fault.node, from_ns, to_ns, share })
+        Some(WrongResults { node: fault.node, from_ns, to_ns, share, is_stuck })
     };
     let own = stage.scenario.faults.iter().filter(|fault| stage.is_here(fault.node));
     let wrong = own.filter_map(spell).collect();
@@ -213,7 +217,9 @@ impl Victim<'_> {
             }
             FaultKind::Drift { ppm } => self.saw(Evidence::Drift { ppm: ppm.into() }),
             FaultKind::Rot { share } => self.rot(share)?,
-            FaultKind::ClockJump { .. } | FaultKind::WrongResults { .. } => {}
+            FaultKind::ClockJump { .. }
+            | FaultKind::WrongResults { .. }
+            | FaultKind::StuckBit { .. } => {}
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The nine faults, and the return from them.
+//! The faults, and the return from them.
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
@@ -45,6 +45,10 @@ impl World {
                 for pack in spoiled {
                     self.observe(id, Evidence::Rotted(pack));
                 }
+            }
+            FaultKind::StuckBit { share, lasting } => {
+                host.stuck_bit = (self.time.saturating_add(micros(lasting)), share);
+                self.observe(id, Evidence::WrongResults { lasting });
             }
             FaultKind::WrongResults { share, lasting } => {
                 host.wrong_results = (self.time.saturating_add(micros(lasting)), share);

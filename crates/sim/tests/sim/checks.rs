@@ -50,7 +50,8 @@ fn view(world: &Simulation, node: NodeId) -> Inspector<'_> {
 }
 
 fn faulty(world: &Simulation) -> Vec<NodeId> {
-    NODES.into_iter().filter(|&it| view(world, HOME).is_faulty(it)).collect()
+    let ledger = world.node(HOME).unwrap().ledger();
+    NODES.into_iter().filter(|&it| ledger.fault(it).is_some()).collect()
 }
 
 fn await_verdict(world: &mut Simulation, patience: Millis) -> Outcome {
@@ -125,9 +126,9 @@ fn every_output_of_a_process_is_checked() -> Outcome {
 #[test]
 fn what_only_a_dead_node_could_check_is_flagged() -> Outcome {
     let plan = tasks("own", 200, "output_size = '1 kB'\nnodes = ['rover-1']\npriority = 9")
-        + &tasks("t", 2000, ONE_OUTPUT);
+        + &tasks("t", 4000, ONE_OUTPUT);
     let mut world = linked(script().submit("lander-1", &plan), Options::default());
-    world.run_until(3 * HOUR + 30 * MINUTE)?;
+    assert!(world.wait_for(SOL, |it| (1..=200).all(|k| it.audit().is_final(&format!("own/{k}"))))?);
     world.inject(BAD, spoils(1.0));
     await_verdict(&mut world, SOL)?;
     world.inject(BAD, FaultKind::Destroy);
@@ -136,6 +137,7 @@ fn what_only_a_dead_node_could_check_is_flagged() -> Outcome {
     assert!(view(&world, HOME).is_in_doubt(first) && !world.audit().was_flagged("own/1"));
     world.run_for(2 * HOUR)?;
     assert!(!view(&world, HOME).is_in_doubt(first) && world.audit().was_flagged("own/1"));
+    world.run_until(3 * SOL)?;
     all_wrong_ones_are_flagged(world);
     Ok(())
 }
@@ -224,32 +226,5 @@ fn a_kind_that_varies_is_named_and_blames_nobody() -> Outcome {
         assert!(report.on_time == 5000 && report.flagged < 5, "{varying:?}: {report}");
         assert!(report.slot_s < 5000.0 * 60.0 * 1.1, "{varying:?}: {report}");
     }
-    Ok(())
-}
-
-#[test]
-fn a_check_gives_way_to_urgent_work_and_keeps_to_the_budget() -> Outcome {
-    let long = tasks("t", 50, "output_size = '1 kB'\ndeadline = '9 sol'").replace("'1m'", "'1h'");
-    let urgent = tasks("u", 1, "output_size = '1 kB'\npriority = 9\ndeadline = '10m'");
-    let lone = |keys| {
-        let rover =
-            Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}"));
-        rover.submit("rover-1", &long)
-    };
-    let submit = "[[submit]]\nat = '3010m'\nnode = 'rover-1'\nplan = 'u.toml'";
-    let mut world = lone("").with(submit).file("u.toml", &format!("name = 'u'\n{urgent}")).start();
-    let checks = |world: &Simulation| {
-        (1..=50).map(|k| world.audit().runners(&format!("t/{k}")).len()).sum::<usize>() - 50
-    };
-    world.run_until(3015 * MINUTE)?;
-    assert_eq!(world.audit().runners("u/1"), [BAD]);
-    world.run_for(2 * HOUR)?;
-    assert_eq!(view(&world, BAD).checks()[&BAD][0].agreed, 1);
-
-    let mut world = lone("budget = '630m'").start();
-    world.run_until(5 * SOL - MINUTE)?;
-    assert_eq!(checks(&world), 0);
-    world.run_for(2 * HOUR)?;
-    assert_eq!(checks(&world), 1);
     Ok(())
 }

@@ -181,9 +181,19 @@ impl<'a> Evidence<'a> {
         others.all(|it| self.processor(it).is_some() && !self.are_alike(it, node))
     }
 
+    /// Whether the node contradicts several that are unlike it, and bears out its likes.
+    fn sorts_by_processor(&self, kind: &str, node: NodeId) -> bool {
+        let own = self.sound_pairs(kind).filter(|it| it.checker == node && it.maker != node);
+        let (likes, others): (Vec<_>, Vec<_>) = own.partition(|it| self.are_alike(node, it.maker));
+        let likes = Sample::of(likes.into_iter(), |it| it.contradicted);
+        likes.bad == 0
+            && likes.all >= CONTROLS
+            && others.iter().filter(|it| it.tally.contradicted > 0).count() > 1
+    }
+
     fn variations_of(&self, kind: &str) -> Vec<Variation> {
         let mut classes = BTreeMap::<_, (BTreeSet<_>, Vec<_>, u32)>::new();
-        let (mut across, mut is_odd_one_out) = (Vec::new(), false);
+        let (mut across, mut is_by_processor) = (Vec::new(), false);
         for Pair { checker, maker, tally, .. } in self.sound_pairs(kind) {
             let (nodes, differing, count) =
                 classes.entry(self.cards[&checker].processor).or_default();
@@ -197,15 +207,17 @@ impl<'a> Evidence<'a> {
                 *count += u32::from(tally.contradicted);
             } else if tally.contradicted > 0 && self.processor(maker).is_some() {
                 across.push([checker, maker]);
-                is_odd_one_out |= u32::from(tally.contradicted) >= SEVERAL
-                    && (self.has_no_like(checker) || self.has_no_like(maker));
+                is_by_processor |= u32::from(tally.contradicted) >= SEVERAL
+                    && (self.has_no_like(checker)
+                        || self.has_no_like(maker)
+                        || self.sorts_by_processor(kind, checker));
             }
         }
         classes.retain(|_, (nodes, differing, count)| {
             independent(differing.iter().copied()) >= nodes.len().div_ceil(VARYING_SHARE).max(2)
                 || *count >= SEVERAL && self.has_no_like(differing[0][0])
         });
-        if classes.is_empty() && (is_odd_one_out || independent(across.into_iter()) >= 2) {
+        if classes.is_empty() && (is_by_processor || independent(across.into_iter()) >= 2) {
             return vec![Variation::Processors];
         }
         classes.into_keys().map(Variation::Runs).collect()
