@@ -1,6 +1,5 @@
 //! Small commits spare the file system's journal, and are as durable without it.
 
-use corvid_protocol::pack::Extent;
 use rustix::io::Errno;
 use tempfile::tempdir;
 
@@ -29,25 +28,18 @@ fn items_within_a_block_leave_their_files_length_alone() {
 
 #[test]
 fn filling_a_block_overwrites_nothing_that_others_write_meanwhile() {
-    let dir = tempdir().unwrap();
+    const ITEMS: usize = 20_000;
+    // In memory, syncs follow each other quickly enough to meet the writes.
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
     let Disk { store, .. } = Disk::open(dir.path());
-    let take = |lane: u32| {
-        for pack in (lane * 1000..).take(100).map(|seq| Sample::new(seq, &[3 * KB])) {
-            let mut incoming = store.receive(pack.manifest.clone());
-            for part in pack.bytes.chunks(KB) {
-                incoming.write(part).unwrap();
-                store.sync(incoming.written().as_slice()).unwrap();
-            }
-            incoming.finish().unwrap();
-            let item = Extent { pack: pack.id(), offset: 0, blob: pack.manifest.items[0].blob };
-            assert!(store.read(item).unwrap().chunk(MB).unwrap() == pack.bytes);
-        }
-    };
+    let stage = || store.stage(&[1; 1000], false).unwrap().written();
     std::thread::scope(|threads| {
-        for lane in 0..4 {
-            threads.spawn(move || take(lane));
+        for _ in 0..4 {
+            threads.spawn(|| (0..ITEMS / 4).try_for_each(|_| store.sync(&[stage()])).unwrap());
         }
     });
+    let bytes = std::fs::read(dir.path().join("bytes/000000000000")).unwrap();
+    assert_eq!(bytes.iter().position(|&byte| byte == 0), Some(1000 * ITEMS));
 }
 
 /// The log has begun its second lap, so neither file grows and nothing else commits the journal.
