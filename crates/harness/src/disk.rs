@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use corvid_core::ids::{Hash, PackId};
-use corvid_core::pack::{Extent, SharedManifest};
+use corvid_core::ids::PackId;
+use corvid_core::pack::SharedManifest;
 use corvid_store::Inspection;
 use rand::Rng;
 
@@ -74,14 +74,6 @@ pub(crate) fn inspect(dir: &Path) -> Result<Option<Inspection>> {
 pub(crate) fn intact_packs(dir: &Path) -> Result<Vec<SharedManifest>> {
     let Some(store) = inspect(dir)? else { return Ok(Vec::new()) };
     Ok(store.packs().filter(|pack| store.verify(pack).is_ok()).cloned().collect())
-}
-
-/// The bytes of an item that lies in one piece.
-pub(crate) fn read(store: &Inspection, item: Extent) -> Option<Vec<u8>> {
-    let (path, offset) = store.place(item.pack, item.offset)?;
-    let mut bytes = vec![0; item.blob.size as usize];
-    File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset)).ok()?;
-    (Hash::of(&bytes) == item.blob.hash).then_some(bytes)
 }
 
 /// Flips one bit in that share of the datasets, rounded up.

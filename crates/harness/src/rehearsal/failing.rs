@@ -66,7 +66,7 @@ pub fn read(stage: &Stage, node: &LocalNode) -> Result<Option<Logged>> {
     let at_ms = |item: &Item| item.made.map(|stamp| stamp.time());
     logs.sort_by_key(|(_, item, _)| at_ms(item));
     let first = logs.into_iter().find_map(|((task, node), item, extent)| {
-        let text = String::from_utf8_lossy(&disk::read(&store, extent)?).into_owned();
+        let text = String::from_utf8_lossy(&store.read(extent).ok()?).into_owned();
         let name = corvid_core::node::logged_task(&item.name)?.to_owned();
         Some(Log { at_ms: at_ms(item), task, name, node, text })
     });
