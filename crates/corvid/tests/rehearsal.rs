@@ -319,9 +319,12 @@ fn a_run_whose_tasks_fail_exits_1_with_the_first_log() {
     let output = own_programs(&scratch, SPLIT, "printf 'no \\033[2Jrocks' >&2; exit 3").output();
     let (output, report) = (output.unwrap(), report_of(&scratch));
     assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
-    for words in
-        ["audit       clean", "FAILED      1 task", "The first was join", "no \u{fffd}[2Jrocks"]
-    {
+    for words in [
+        "audit       clean",
+        "FAILED      1 of the tasks",
+        "The first was join",
+        "no \u{fffd}[2Jrocks",
+    ] {
         assert!(printed(&output).contains(words), "{}", printed(&output));
     }
     assert_eq!(report["accepted"], 9, "{report:#}");

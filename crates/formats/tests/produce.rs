@@ -63,13 +63,14 @@ fn one_sample_can_stand_for_many_items() {
 #[test]
 fn a_block_that_cannot_be_played_is_refused_with_its_cause() {
     let (dir, file) = (tempdir().unwrap(), "name = 'a'\nfiles = 'frames/10/a'");
-    let cases: [(&[&str], _); 10] = [
+    let cases: [(&[&str], _); 11] = [
         (&["name = 'a'"], "either a `size` or `files`"),
         (&["name = 'a'\nsize = '1 B'\nfiles = 'frames'"], "either a `size` or `files`"),
         (&["name = 'a'\nsize = '1 B'\nscale = 2"], "needs `files`"),
         (&["name = 'a'\nfiles = 'frames'\nscale = 0"], "at least 1"),
         (&["name = 'a'\nfiles = 'frames'\nscale = 9000000000000000000"], "over the limit"),
         (&["name = 'a'\nfiles = 'nowhere'"], "No such file"),
+        (&["name = 'a'\nfiles = ''"], "is empty"),
         (&["name = 'a'\nfiles = 'empty'"], "holds no file"),
         (&["name = 'a'\nfiles = 'odd'"], "a\\nb"),
         (&[file, "name = 'a'\nfiles = 'frames/09.txt'"], "has two files"),

@@ -388,10 +388,16 @@ impl fmt::Display for Outcome {
         report.fmt(f)?;
         let FailedTasks { without_result, with_result, first } = &rehearsal.failed_tasks;
         if *with_result > 0 {
-            write!(f, "\nfailed      {with_result} tasks had a failed run, and then a result")?;
+            write!(
+                f,
+                "\nfailed      {with_result} of the tasks had a failed run, and then a result"
+            )?;
         }
         if *without_result > 0 {
-            write!(f, "\nFAILED      {without_result} tasks had a failed run, and no result")?;
+            write!(
+                f,
+                "\nFAILED      {without_result} of the tasks had a failed run, and no result"
+            )?;
         }
         if let Some(FailedRun { task, node, log }) = first {
             indented(f, &format!("The first was {task}, on {node}: {log}"))?;
