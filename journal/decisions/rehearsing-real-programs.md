@@ -1,0 +1,69 @@
+# Rehearsing with real programs and files
+
+## The problem
+
+A model that played a planner could not try a sol with its own programs. `[[produce]]` fed them noise, bundles were refused, and a run that accepted 0 of 3 tasks
+ended with "audit clean" and exit 0. The audit recomputed only stand-ins, and counted no slot time for anything else. So every figure on real processes was one of stand-ins.
+
+## What a fast clock means for a real program
+
+The reference sol has 2,280 slot hours. At 200 times the speed that is 41,000 processor seconds in under 11 minutes, with 132 slots busy at the peak.
+
+| Option | What follows |
+| --- | --- |
+| A program's real time is its runtime, as before | Programs that fill their estimates need 132 cores. Ones that fit 32 cores leave the slots nine tenths idle, so nothing is scheduled. A planner's machine is not their rover either |
+| Lower the scale until the cores suffice | The cores needed do not fall, since a busy slot is a busy core at any scale |
+| The benchmark's scripts sleep | It works for the benchmark alone. Planners would have to change their programs, and tell them the scale and each node's speed |
+| **The runner holds the slot for the rest of the estimate** | Chosen. It uses the stand-ins' noise and their record of runs, so `sim` and `run` play the same sol, and slot time and causes of lateness are reported for real programs too |
+
+The first three were worked out, and not run. The price is that a rehearsal believes the plan's `runtime`. Only a program that is slower than that shows, so the summary counts those, and names a scale that fits.
+Limits stay in real time, because the program runs in it.
+
+## What `data_scale` means for a file
+
+Corvid cannot shrink a picture, or a program's output. Storing each file whole and counting it once would need a scale for each item, in the core and in the emulator, which sees only ciphertext.
+So a stored byte still counts `data_scale` times, and a block states the `scale` of its files. `run` refuses any other. Without that, a planner who put real frames into a scenario of `gen` would have had each 4 MB count as 4 GB.
+
+## Checking results
+
+| Option | Why not |
+| --- | --- |
+| Compare the duplicates that happen anyway | They are a few percent of the runs |
+| Check that each result's lineage names the right inputs | It takes the node's word, and misses a program whose bytes vary |
+| Run each task again on the bytes that nodes served | Those would have to be kept, and copied between machines |
+| **Run the plan again from the scenario's files** | Chosen. Only hashes are compared, by the check that stand-ins already had |
+
+That shares the runner with the nodes, so a fault of the sandbox would repeat in it. The benchmark therefore checks once more, with plain processes and its own reading of the plan, against the bytes that `corvid get` writes.
+
+Failures are counted from the logs on the disks at the end. A record in the runner was the first plan, but it misses a gate that cannot be settled and an output that was not written, which are a planner's likely mistakes.
+The API's `failed` comes only after three nodes and a vote.
+
+## The main job
+
+`bench/own_sol` destroys the rover with the most tasks and cuts a lander's power for 14 hours, both at 0.3 sol. **Simulated,** with one run each:
+
+| Of the ceiling, for seed | 1 | 2 | 3 |
+| --- | --: | --: | --: |
+| `lander-2` goes down | 99.5% | 99.5% | 100.0% |
+| The home goes down | 99.5% | 99.2% | 100.0% |
+
+The cuts below ran once each, side by side, with 12 rovers at 200 times the speed. The build had debug assertions, and other work kept the machine of 32 cores at a load of 70 to 150.
+
+| | 4,010 tasks, ten times as long | 40,030 tasks |
+| --- | --: | --: |
+| On time, of the ceiling | 98.2% | 99.7% |
+| Accepted, and the same when the audit ran them again | 3,696 | 38,255 |
+| Equal to a run by hand | 3,696 | 38,255 |
+| Runs that took longer than their runtime | 2% | 39% |
+| Late agreements, which failed both audits | 2 of 876 | 3 of 967 |
+
+No other promise was broken. In the first run's late windows a thread had waited 37 and 49 mission seconds for a processor. So these runs say nothing of promise 5, which needs [steady processors](../runs/where-the-time-goes.md#late-agreements-on-a-shared-host).
+
+By `perf`, a task costs 17 ms of processor time: 12 for Python, nearly all in its start, 1.6 for the warden, and 3.5 for the node and the emulator. At the full sol's peak of 630 tasks a second that comes to 11 cores.
+So the scripts are plain Python, and there was no need for a language that starts faster.
+
+## Left open
+
+- A program that hangs for longer than the whole rehearsal, but within its time limit, reads as late and not as failed.
+- The audit does not settle gates, so it leaves out empty results and tasks with optional inputs. It leaves out editions too.
+- The faults that spoil results act only on stand-ins.
