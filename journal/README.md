@@ -91,6 +91,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Raw speed: where the time went](decisions/raw-speed.md)
 - [Reading and steering plans that react](decisions/reading-plans-that-react.md)
 - [Reading the five promises](decisions/reading-the-promises.md)
+- [Rehearsing with real programs and files](decisions/rehearsing-real-programs.md)
 - [Release, seal and retire](decisions/release-seal-retire.md)
 - [Released data waits for two sweeps, or for a need of its room](decisions/sweeps.md)
 - [Repeated work, and what a storm leaves behind](decisions/repeats-and-storms.md)
