@@ -118,6 +118,16 @@ class ClientTest(unittest.TestCase):
         marks = [it["withdrawn"] for it in self.node.tasks("by")]
         self.assertEqual(marks, [False, True])
 
+    def test_a_node_is_distrusted_and_trusted_again(self):
+        def ruling():
+            r3 = self.node.call("GET", "nodes")["answer"][2]
+            return r3.get("trust", {}).get("ruling")
+
+        self.node.distrust("r3")
+        self.assertEqual(ruling(), "never")
+        self.node.trust("r3")
+        self.assertIsNone(ruling())
+
     def test_a_task_with_several_outputs_is_named_and_ordered_as_one(self):
         task = {**example.PLAN["tasks"][0], "name": "two/{site}", "inputs": ["never"]}
         size = {"size": task.pop("output_size")}

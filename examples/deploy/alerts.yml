@@ -55,6 +55,14 @@ groups:
           max by (plan, name) (corvid_flagged_tasks) <= max by (plan, name) (last_over_time(corvid_flagged_tasks[1d] offset 1h))
         annotations:
           summary: "Tasks of {{ $labels.name }} were flagged. See `corvid status`."
+      - alert: CorvidNodeFaulty
+        expr: max by (node) (corvid_node_faulty) > 0
+        annotations:
+          summary: "{{ $labels.node }} is taken to compute wrongly. See `corvid nodes`."
+      - alert: CorvidKindVaries
+        expr: max by (kind) (corvid_kind_varies) > 0
+        annotations:
+          summary: "{{ $labels.kind }} gives other bytes for the same inputs. See `corvid kinds`."
       - alert: CorvidDiskRots
         expr: increase(corvid_rotten_packs_total[1d]) > 0 or corvid_damage_found > 0
         annotations:

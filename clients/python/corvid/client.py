@@ -529,6 +529,15 @@ class Client:
         preview = self.call("POST", "releases/preview", body=body)
         return cast(View[ReleasePreview], preview)
 
+    def trust(self, node: str, *, always: bool = False) -> None:
+        """Forgets a node's checks, and ends all doubt of its results."""
+        trust = "always" if always else "by_checks"
+        self.call("POST", "trust", body={"node": node, "trust": trust})
+
+    def distrust(self, node: str) -> None:
+        """Treats a node as one that computes wrongly, until `trust`."""
+        self.call("POST", "trust", body={"node": node, "trust": "never"})
+
     def throttle(
         self,
         slots: int,

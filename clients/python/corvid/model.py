@@ -48,6 +48,13 @@ class Peer(TypedDict):
     retired: bool
 
 
+class Varying(TypedDict):
+    kind: str
+    by_processor: bool
+    difference: str | None
+    text: str
+
+
 class KindVersion(TypedDict):
     kind: str
     version: str
@@ -55,6 +62,7 @@ class KindVersion(TypedDict):
     ready: list[str]
     lacking: list[str]
     unheard: list[str]
+    varying: Varying | None
 
 
 class Stored(TypedDict):
@@ -135,6 +143,8 @@ class PlanStatus(TypedDict):
     tasks: int
     counts: Counts
     flagged: int
+    in_doubt: int
+    varying: list[Varying]
     withdrawn: int
     replaced: int
     outdated: int
@@ -248,6 +258,7 @@ class Task(TypedDict):
     here: bool
     empty: bool | None
     flagged: bool
+    in_doubt: bool
     withdrawn: bool
     lost: bool
     cancelled: bool

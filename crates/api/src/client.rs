@@ -220,6 +220,10 @@ impl Client {
         self.post(&["throttle"], throttle).await
     }
 
+    pub async fn set_trust(&self, order: &SetTrust) -> Result<Done> {
+        self.post(&["trust"], order).await
+    }
+
     pub async fn release(&self, release: &Release) -> Result<Released> {
         self.post(&["releases"], release).await
     }

@@ -283,3 +283,12 @@ browserTest("a node of a large fleet says that its counts of packs are regional"
     await sees(page, "in distant basins; ask a lander there");
   }
 });
+
+browserTest("a faulty node is named on the first page and in the fleet", async (rig) => {
+  const [folder, nodes] = await fleet(rig, 3, 2);
+  shell(rig, folder).corvid("distrust", "rover-2");
+  const page = await rig.open(nodes[0].address);
+  await page.locator(".tile.alert", { hasText: /^Faulty.*rover-2/ }).click();
+  await page.getByRole("row", { name: /^rover-2.*faulty/ }).waitFor();
+  await sees(page, "rover-2 is distrusted by an operator", "faulty");
+});

@@ -86,12 +86,16 @@ export function badges(item) {
     cancelled: item.cancelled && item.state !== "cancelled" && !item.replaced,
   };
   marks["on request"] = item.on_request;
+  marks["in doubt"] = item.in_doubt;
+  marks.faulty = item.trust?.faulty;
   return [
     "running",
     "empty",
     "on request",
     "lost",
     "flagged",
+    "in doubt",
+    "faulty",
     "refused",
     "withdrawn",
     "replaced",

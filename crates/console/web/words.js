@@ -18,6 +18,8 @@ export const STATES = {
 export const MARKS = {
   empty: "its task had nothing to do",
   "on request": "it is saved, but goes home only when it is fetched",
+  "in doubt": "only a faulty node has made it; a check will bear it out, or it will be flagged",
+  faulty: "it is taken to compute wrongly",
   lost: "its result went with a retired node",
   cancelled: "it does not run again unless it is retried",
   replaced: "a revision has replaced or dropped it, so it never runs again",

@@ -194,6 +194,24 @@ impl Engine {
         }
     }
 
+    /// Those that an operator should know of.
+    fn log(&self, notice: &corvid_core::io::Notice) {
+        use corvid_core::io::Notice::{Faulty, Trusted, Unfit, Varies};
+        let fleet = self.handle.fleet();
+        let name = |id: &NodeId| fleet.nodes.get(id.index()).map(|it| &it.name);
+        match notice {
+            Unfit(kind) => {
+                tracing::warn!(kind, "this node fails tasks that others finish, so it takes few");
+            }
+            Faulty(id) => {
+                tracing::warn!(node = name(id), "checks show that a node computes wrongly")
+            }
+            Trusted(id) => tracing::info!(node = name(id), "a node has earned trust back"),
+            Varies(kind) => tracing::warn!(kind, "a kind's bytes vary; see `corvid kinds`"),
+            _ => {}
+        }
+    }
+
     /// Does what reveals nothing, and gives the rest for the barrier to let out.
     fn carry_out(&mut self, effect: Effect) -> Held {
         match effect {
@@ -202,12 +220,7 @@ impl Engine {
                 return link.map_or(Held::Done, |link| Held::Send(link.prepare(&message)));
             }
             Effect::Notice(notice) => {
-                if let corvid_core::io::Notice::Unfit(kind) = &notice {
-                    tracing::warn!(
-                        kind,
-                        "this node fails tasks that others finish, so it takes few"
-                    );
-                }
+                self.log(&notice);
                 return Held::Notice(notice);
             }
             Effect::Run(job) => return Held::Answer(self.jobs.prepare(job)),

@@ -46,4 +46,7 @@ pub struct KindVersion {
     /// These lack the program, or the fleet file that names this version.
     pub lacking: Vec<String>,
     pub unheard: Vec<String>,
+    /// Only if checks show that its bytes vary.
+    #[serde(default)]
+    pub varying: Option<super::Varying>,
 }

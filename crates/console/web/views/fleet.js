@@ -101,6 +101,7 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
         : "Each node when the run ended, and its contacts while it was running.",
     ),
     isRegional && h("p.note", REGIONAL),
+    ...nodes.map(({ trust }) => trust && h(trust.faulty ? "p.warning" : "p.note", trust.text)),
     card(
       count(chosen.length, "node"),
       source.live

@@ -80,6 +80,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     ),
     plan.edition_of && aboutEdition(plan),
     unread && aboutUnread(unread),
+    ...(plan.varying ?? []).map(({ text }) => h("p.warning", `Note that ${text}.`)),
     h("div.tiles", states.map(stateTile), source.live && lateTile(plan), invalidTiles(plan)),
     revisions,
     expected && outlookCard(expected),

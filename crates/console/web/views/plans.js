@@ -117,6 +117,7 @@ export function outlook(plan) {
     withdrawn,
     "built on a replaced result": outdated,
     flagged,
+    "in doubt": plan.in_doubt,
     "marked as cancelled": marked,
     "with an overridden cancel": overridden,
   })
@@ -128,8 +129,10 @@ export function outlook(plan) {
 }
 
 /** These tasks count under their states too. */
-export function invalidTiles({ withdrawn, outdated }) {
+export function invalidTiles({ withdrawn, outdated, in_doubt }) {
   return [
+    in_doubt > 0 &&
+      tile("In doubt", digits(in_doubt), "made only by a faulty node", { alert: true }),
     withdrawn > 0 && tile("Withdrawn", digits(withdrawn), "not to be used", { alert: true }),
     outdated > 0 &&
       tile("Outdated", digits(outdated), "built on a replaced result", { alert: true }),
@@ -147,6 +150,7 @@ function attention(source, plans, nodes, unsaved) {
     sum(firsts, (plan) => plan.counts.accepted),
     sum(firsts, (plan) => plan.tasks),
   ];
+  const faulty = nodes.filter(({ trust, retired }) => trust?.faulty && !retired);
   const packs = sum(unsaved.keepers, ({ packs }) => packs);
   const lost = sum(unsaved.lost, ({ packs }) => packs);
   return [
@@ -154,7 +158,13 @@ function attention(source, plans, nodes, unsaved) {
     invalidTiles({
       withdrawn: sum(firsts, (plan) => plan.withdrawn ?? 0),
       outdated: sum(firsts, (plan) => plan.outdated ?? 0),
+      in_doubt: sum(firsts, (plan) => plan.in_doubt ?? 0),
     }),
+    faulty.length > 0 &&
+      tile("Faulty", count(faulty.length, "node"), named(faulty[0].node), {
+        link: href("fleet"),
+        alert: true,
+      }),
     tile(
       "In contact",
       `${digits(others.length - away.length)} of ${digits(others.length)}`,

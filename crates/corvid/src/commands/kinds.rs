@@ -29,8 +29,11 @@ fn list(text: &mut Table, versions: &[KindVersion]) {
     let or_dash = |text: String| if text.is_empty() { "-".to_owned() } else { text };
     let some = |nodes: &[String]| or_dash(words::some_of(nodes.iter(), MOST_NAMED));
     text.row(["KIND", "VERSION", "READY ON", "NOT ON", "NO WORD FROM"]);
-    for KindVersion { kind, version, latest, ready, lacking, unheard } in versions {
+    for KindVersion { kind, version, latest, ready, lacking, unheard, .. } in versions {
         let version = or_dash(version.clone()) + if *latest { "" } else { " (earlier)" };
         text.row([kind, &version, &some(ready), &some(lacking), &some(unheard)]);
+    }
+    for it in versions.iter().filter_map(|it| it.varying.as_ref()) {
+        text.line(&it.text);
     }
 }

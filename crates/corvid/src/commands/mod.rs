@@ -17,6 +17,7 @@ mod completions;
 mod console;
 #[cfg(feature = "tools")]
 mod demo;
+mod distrust;
 mod edition;
 #[cfg(feature = "tools")]
 mod emulate;
@@ -57,6 +58,7 @@ mod takeover;
 mod tasks;
 mod throttle;
 mod trial;
+mod trust;
 mod unpin;
 mod usage;
 mod wait;
@@ -149,6 +151,8 @@ commands! {
     Nodes => nodes,
     Kinds => kinds,
     Throttle => throttle,
+    Trust => trust,
+    Distrust => distrust,
     Forecast => forecast,
     Retire => retire,
     Node => node,

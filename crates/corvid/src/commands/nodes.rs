@@ -33,7 +33,13 @@ pub fn run(args: Args) -> Outcome {
         {
             output.note(words::REGIONAL_LOSSES);
         }
-        output.view(&view, |text, nodes| list_nodes(text, nodes, &view.as_of.node))
+        let kinds = client.kinds(&ViewQuery { stale: true }).await?.answer;
+        output.view(&view, |text, nodes| {
+            list_nodes(text, nodes, &view.as_of.node);
+            for it in kinds.iter().filter_map(|it| it.varying.as_ref()) {
+                text.line(&it.text);
+            }
+        })
     })
 }
 
@@ -104,6 +110,9 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
              priority 9 with bulky results to other nodes",
             words::span(runway_s.unwrap_or_default())
         ));
+    }
+    for trust in nodes.iter().filter_map(NodeStatus::notable_trust) {
+        text.line(&trust.text);
     }
     for NodeStatus { node, failing, .. } in nodes.iter().filter(|node| !node.failing.is_empty()) {
         let kinds = words::list(failing);

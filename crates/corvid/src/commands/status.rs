@@ -1,5 +1,5 @@
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use corvid_api::{
@@ -77,12 +77,14 @@ pub fn run(args: Args) -> Outcome {
             }
             let standing = client.latest_status(&query).await?.answer;
             let copies = client.unsaved(&ViewQuery { stale }).await?.answer.third_copies;
+            let faults = faults(client).await?;
             output.view(
                 &View { as_of, answer: Report { status, outlook, measured, unread, revisions } },
                 |text, report| {
                     describe(text, &standing);
                     let warnings = report.unread.iter().flat_map(|it| [it.warning(), it.caveat()]);
-                    for warning in warnings.chain(copies.map(|it| it.warning)).flatten() {
+                    let warnings = warnings.chain(copies.map(|it| it.warning)).flatten();
+                    for warning in warnings.chain(faults) {
                         text.field("warning", warning);
                     }
                     if let Some(revisions) = &report.revisions {
@@ -126,6 +128,8 @@ pub fn run(args: Args) -> Outcome {
                 let count = found?.map_or(0, |it| it.count());
                 notes.extend((count > 0).then(|| (&plan.plan, format!("; {count} unread"))));
             }
+            let varying = view.answer.iter().flat_map(|it| &it.varying).map(|it| it.text.clone());
+            let warnings = BTreeSet::from_iter(faults(client).await?.into_iter().chain(varying));
             let copies = client.unsaved(&ViewQuery { stale }).await?.answer;
             let shown = output.view(&view, |text, plans| {
                 text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
@@ -136,7 +140,7 @@ pub fn run(args: Args) -> Outcome {
                     text.row([&plan.name, &plan.plan, &plan.tasks.to_string(), &due, &progress]);
                 }
             });
-            for line in exposure(copies) {
+            for line in warnings.iter().map(|it| format!("warning: {it}")).chain(exposure(copies)) {
                 output.note(line);
             }
             shown
@@ -173,6 +177,13 @@ fn exposure(Unsaved { teams, third_copies, .. }: Unsaved) -> Vec<String> {
         ));
     }
     lines
+}
+
+/// A sentence for each faulty node.
+async fn faults(client: &Client) -> Result<Vec<String>, Error> {
+    let nodes = client.nodes(&ViewQuery { stale: true }).await?.answer;
+    let faulty = nodes.iter().filter_map(|it| it.notable_trust()).filter(|it| it.faulty);
+    Ok(faulty.map(|it| it.text.clone()).collect())
 }
 
 async fn unread(client: &Client, plan: &PlanStatus, stale: bool) -> Result<Option<Unread>, Error> {
@@ -224,6 +235,7 @@ fn progress(plan: &PlanStatus) -> String {
         (plan.withdrawn, "withdrawn"),
         (plan.outdated, "outdated"),
         (plan.flagged, "flagged"),
+        (plan.in_doubt, "in doubt"),
     ];
     let caveats = caveats.into_iter().filter(|&(count, _)| count > 0);
     let edition = if plan.edition_of.is_some() { "; only an edition" } else { "" };
@@ -262,6 +274,12 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (false, "skipped", counts.skipped, "an input will never exist"),
         (false, "unknown", counts.unknown, "this node does not follow them"),
         (false, "flagged", status.flagged, "see `corvid flags`"),
+        (
+            false,
+            "in doubt",
+            status.in_doubt,
+            "made only by a faulty node; to be checked or flagged",
+        ),
         (is_finished, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),
         (false, "replaced", status.replaced, "by a revision; `--latest` follows that"),
@@ -282,6 +300,9 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     }
     if let Some(due_in_s) = status.due_in_s {
         text.field("next due", output::due(due_in_s));
+    }
+    for it in &status.varying {
+        text.field("warning", &it.text);
     }
     text.field("results go to", words::list(&status.homes));
     text.field("witnesses", words::list(&status.witnesses));

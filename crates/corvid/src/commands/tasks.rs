@@ -65,6 +65,7 @@ pub fn run(args: Args) -> Outcome {
                     (task.outdated.is_some(), "outdated"),
                     (task.lost, "lost"),
                     (task.flagged, "flagged"),
+                    (task.in_doubt, "in doubt"),
                     (task.withdrawn, "withdrawn"),
                     (task.cancelled && task.state != TaskState::Cancelled, "cancelled"),
                     (task.overridden, "overridden"),

@@ -43,6 +43,8 @@ const COMMANDS: &[(&str, i32)] = &[
     ("release raw/1 --dry-run", 0),
     ("nodes", 0),
     ("throttle 1 --for 1s", 0),
+    ("distrust r2", 0),
+    ("trust r2", 0),
     ("forecast", 0),
     ("retire nobody", 2),
 ];

@@ -5,18 +5,18 @@ use std::ops::Range;
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{
-    Contact, Done, Health, KindVersion, Lane, NodeStatus, Throttle, Timeline, VERSION, View,
-    ViewQuery,
+    Contact, Done, Health, KindVersion, Lane, NodeStatus, Throttle, Timeline, VERSION, Varying,
+    View, ViewQuery,
 };
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::Millis;
 
-use super::Api;
 use super::extract::{self, Binary, Posted, Query};
 use super::refusal::{Result, invalid};
 use super::view::{self, Answer};
+use super::{Api, trust};
 
 impl Api {
     pub fn node_named(&self, name: &str) -> Result<NodeId> {
@@ -83,6 +83,7 @@ pub async fn nodes(
     api.view(query.stale, move |node| {
         let (lost, correspondents) = (node.lost_packs(), node.correspondents());
         let failed_calls = handle.counters().failed_calls.get();
+        let trusts = trust::of_nodes(node);
         let status = |id| {
             let (spec, report) = (node.fleet().node(id), node.report(id));
             NodeStatus {
@@ -108,6 +109,7 @@ pub async fn nodes(
                 failing: node.failing_kinds(id),
                 lacking: node.lacking_kinds(id).map(String::from).collect(),
                 unsure: node.is_unsure(id),
+                trust: trusts.get(&id).cloned(),
                 letters: handle.0.mail.letters(id, &correspondents),
                 refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),
             }
@@ -124,12 +126,15 @@ pub async fn kinds(
     Query(query): Query<ViewQuery>,
 ) -> Answer<Vec<KindVersion>> {
     api.view(query.stale, |node| {
-        let mut versions = Vec::new();
+        let (mut versions, varying) = (Vec::new(), trust::varying(node));
         for (key, kind) in node.fleet().kinds.iter().filter(|(_, it)| it.command.is_some()) {
             let hosts = node.hosts_of_version(key);
             let those = |word| {
                 let hosts = hosts.iter().filter(|(_, said)| *said == word);
                 hosts.map(|&(host, _)| view::node_name(node, host)).collect()
+            };
+            let is_this = |it: &&Varying| {
+                it.kind.split_once('@').unwrap_or((&it.kind, "")) == (kind.name(key), &kind.version)
             };
             versions.push(KindVersion {
                 kind: kind.name(key).to_owned(),
@@ -138,6 +143,7 @@ pub async fn kinds(
                 ready: those(Some(true)),
                 lacking: those(Some(false)),
                 unheard: those(None),
+                varying: varying.iter().find(is_this).cloned(),
             });
         }
         versions.sort_by(|a, b| a.kind.cmp(&b.kind));

@@ -98,6 +98,7 @@ fn of_node(node: &Inspector) -> Page {
     );
     add_exposure(&mut page, node);
     add_nodes(&mut page, node);
+    add_checks(&mut page, node);
     page
 }
 
@@ -139,6 +140,28 @@ fn add_nodes(page: &mut Page, node: &Inspector) {
     add("node_runway_seconds", "How long until a node must refuse raw data.", &|id| {
         node.report(id).runway
     });
+}
+
+fn add_checks(page: &mut Page, node: &Inspector) {
+    let nodes = Vec::from_iter(node.fleet().ids().filter(|&id| !node.is_retired(id)));
+    page.family("node_faulty", "gauge", "1 for a node that is taken to compute wrongly.");
+    for id in nodes {
+        let labels = [("node", &*node.fleet().node(id).name)];
+        page.sample("node_faulty", &labels, u8::from(node.is_faulty(id)));
+    }
+    page.gauge(
+        "results_in_doubt",
+        "Accepted results that only a faulty node has made, and that are not flagged yet.",
+        node.plans_in_doubt().values().map(|&it| u64::from(it)).sum::<u64>(),
+    );
+    page.family(
+        "kind_varies",
+        "gauge",
+        "1 for each kind that gives other bytes for the same inputs.",
+    );
+    for it in node.varying_kinds() {
+        page.sample("kind_varies", &[("kind", &it.kind)], 1);
+    }
 }
 
 /// The figures of one plan, or the sum of several.

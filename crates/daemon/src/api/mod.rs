@@ -35,6 +35,7 @@ mod revisions;
 mod staging;
 mod submit;
 mod surplus;
+mod trust;
 mod turns;
 mod unread;
 mod usage;
@@ -203,6 +204,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(fleet::contacts))
         .routes(routes!(fleet::timeline))
         .routes(routes!(fleet::throttle))
+        .routes(routes!(trust::set_trust))
         .routes(routes!(fleet::tokens))
         .routes(routes!(metrics::metrics))
 }

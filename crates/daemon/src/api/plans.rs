@@ -8,10 +8,12 @@ use axum::Json;
 use axum::extract::State;
 use corvid_api::{
     AsOf, Code, Counts, Failure, Flag, FlagsQuery, Holding, LatestQuery, NameQuery, Page,
-    PlanStatus, PlansQuery, Selected, Selection, Side, Stuck, Switch, Task, TasksQuery, View,
+    PlanStatus, PlansQuery, Selected, Selection, Side, Stuck, Switch, Task, TasksQuery, Varying,
+    View,
 };
 use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::Order;
+use corvid_core::ledger::checks::kind_of;
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{
     Inspector, PlanState, Progress, Stage, Taint, TaskFilter, flagged_names,
@@ -105,12 +107,15 @@ struct Facts {
     /// Whether each node is away, and whether it is relayed.
     reach: Vec<(bool, bool)>,
     taint: Arc<Taint>,
+    in_doubt: BTreeMap<PlanId, u32>,
+    varying: Vec<Varying>,
 }
 
 impl Facts {
     fn of(node: &Inspector) -> Self {
         let reach = node.fleet().ids().map(|id| (node.is_away(id), node.is_relayed(id))).collect();
-        Self { peers: Peers::of(node), reach, taint: node.taint().clone() }
+        let (in_doubt, varying) = (node.plans_in_doubt(), super::trust::varying(node));
+        Self { peers: Peers::of(node), reach, taint: node.taint().clone(), in_doubt, varying }
     }
 }
 
@@ -122,7 +127,7 @@ fn statuses(plans: Vec<PlanState>, facts: &Facts, as_of: &AsOf) -> Vec<PlanStatu
 fn plan_status(
     parts: &[Part],
     history: &[PlanState],
-    Facts { peers, reach, taint }: &Facts,
+    Facts { peers, reach, taint, in_doubt, varying }: &Facts,
     as_of: &AsOf,
 ) -> PlanStatus {
     let (plan, mut progress) = (&parts[0].plan, Progress::default());
@@ -141,6 +146,10 @@ fn plan_status(
         let mut holders = Vec::from_iter(tasks.iter().map(holding));
         holders.sort_by_key(|holding| Reverse(holding.tasks));
         holders
+    };
+    let is_used = |it: &&Varying| {
+        let plans = parts.iter().filter_map(|part| part.plan.definition.as_ref());
+        plans.flat_map(|plan| plan.blocks()).any(|block| kind_of(block) == it.kind)
     };
     PlanStatus {
         plan: plan.id.to_string(),
@@ -162,6 +171,8 @@ fn plan_status(
         tasks: parts.iter().map(Part::count).sum(),
         counts: counts(&progress),
         flagged: progress.flagged,
+        in_doubt: parts.iter().filter_map(|part| in_doubt.get(&part.plan.id)).sum(),
+        varying: varying.iter().filter(is_used).cloned().collect(),
         withdrawn: invalid.withdrawn,
         replaced: invalid.replaced,
         outdated: invalid.outdated,

@@ -111,13 +111,14 @@ pub async fn why(
             let gate = gate.map_or(String::new(), |(input, condition)| {
                 format!("; its program starts only if {input} finds that {condition}")
             });
+            let trust = task.as_ref().map_or(String::new(), |it| super::trust::remark(node, it));
             let edition_of = task.as_ref().and_then(|it| super::editions::full_name(node, it));
             let task = task.map(|task| dialect.task(view::task(node, task, is_replaced)));
             let outdated = task.as_ref().and_then(|task| task.outdated.as_ref());
             let outdated = outdated.map_or(String::new(), |it| format!(" It {}.", it.text));
             Result::Ok(Why {
                 sentence: format!(
-                    "{name} {predicate}{author}{absence}{gate}{editions}{pins}.{outdated}"
+                    "{name} {predicate}{author}{absence}{gate}{editions}{pins}.{outdated}{trust}"
                 ),
                 edition_of,
                 task,

@@ -64,12 +64,22 @@ pub struct NodeStatus {
     /// It cannot tell that nothing disturbed a run, so a second run must confirm its scripts' results.
     #[serde(default)]
     pub unsure: bool,
+    /// Only if it is faulty, or an operator has ruled on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust: Option<crate::Trust>,
     /// Only for a node with which the answering node exchanges letters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub letters: Option<Letters>,
     /// Only for the answering node, if it has refused any since it started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refused_letters: Option<RefusedLetters>,
+}
+
+impl NodeStatus {
+    /// That of a retired node matters only while it has results in doubt.
+    pub fn notable_trust(&self) -> Option<&crate::Trust> {
+        self.trust.as_ref().filter(|it| !self.retired || it.in_doubt > 0)
+    }
 }
 
 /// The letters between the answering node and another, since it started.

@@ -78,6 +78,12 @@ pub struct PlanStatus {
     pub counts: Counts,
     /// Tasks with two results that differ, or one gathered from a short list, in any state.
     pub flagged: u32,
+    /// Accepted results that only a faulty node has made, and that are not flagged yet. The count is up to half an hour old.
+    #[serde(default)]
+    pub in_doubt: u32,
+    /// Those of its kinds whose bytes vary.
+    #[serde(default)]
+    pub varying: Vec<crate::Varying>,
     /// Tasks that are withdrawn, or derived from a result that is.
     pub withdrawn: u32,
     /// Tasks that a revision has replaced or dropped. With `latest` there are none.
@@ -172,6 +178,9 @@ pub struct Task {
     #[serde(default)]
     pub empty: Option<bool>,
     pub flagged: bool,
+    /// Only a faulty node has made its accepted result. A check will bear that out, or it will be flagged.
+    #[serde(default)]
+    pub in_doubt: bool,
     pub withdrawn: bool,
     /// Its result was not saved, and went with a retired node. It has to run again.
     #[serde(default)]

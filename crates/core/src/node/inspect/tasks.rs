@@ -26,6 +26,8 @@ pub struct TaskReport {
     /// In mission time.
     pub due: Millis,
     pub holder: Option<NodeId>,
+    /// Of the accepted result.
+    pub maker: Option<NodeId>,
     pub token: Option<Token>,
     /// How many of its results were refused or deleted. Each can send it back to waiting.
     pub setbacks: usize,
@@ -145,6 +147,7 @@ impl<'a> Inspector<'a> {
             priority: amended.map_or(block.priority, |(_, priority)| priority),
             due: due(&known.header, block, cell),
             holder: held.and_then(TaskCell::holder),
+            maker: cell.and_then(|cell| Some(cell.accepted.first()?.start.node)),
             token: cell.and_then(|cell| cell.token),
             lease_left: held.map(|cell| self.node.cx.clocks.until_claimable(cell, self.now)),
             readable,
