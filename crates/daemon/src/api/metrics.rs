@@ -111,9 +111,9 @@ fn add_exposure(page: &mut Page, node: &Inspector) {
             "Data that rests on only two landers or archives.",
             bytes,
         );
-        let help = "1 while data stays without a third copy, for lack of room, nodes or links.";
-        page.gauge("third_copies_hindered", help, u8::from(warning.is_some()));
     }
+    let help = "1 while data stays without a third copy, for lack of room, nodes or links.";
+    page.gauge("third_copies_hindered", help, u8::from(lacking_bytes.and(warning).is_some()));
     page.family("one_team_packs", "gauge", "Saved packs that only one team's rovers keep.");
     for (team, packs) in node.packs_within_teams() {
         page.sample("one_team_packs", &[("team", team)], packs);
