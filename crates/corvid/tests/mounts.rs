@@ -485,6 +485,30 @@ fn the_spare_folder_cannot_be_the_data_folder() {
     shell(&basin, "grep 'another name' node.log");
 }
 
+/// The test does to the node what systemd does for the unit's two lines.
+#[test]
+fn the_shipped_unit_shows_a_node_that_is_not_root_what_a_first_mount_has_covered() {
+    let unit = include_str!("../../../examples/deploy/corvid.service");
+    let value = |key| unit.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    let (variable, view) = value("Environment=").split_once('=').unwrap();
+    assert_eq!(value("BindPaths="), format!("/var/lib/corvid:{view}:norbind"));
+    as_root(|| {
+        let basin = with_a_frame();
+        let (dir, view) = (basin.fleet.node("r1").dir(), basin.path("view"));
+        let _disk = Tmpfs::mount_with(&dir.join("data"), "size=200m");
+        shell(&basin, &format!("mkdir {view:?}; mount --bind . {view:?}; rm api-address"));
+        let mut node = Command::new("setpriv");
+        node.args(["--bounding-set=-sys_admin", env!("CARGO_BIN_EXE_corvid"), "node"]).arg(dir);
+        let mut node = node.env(variable, &view).spawn().unwrap();
+        let listed = basin.until("r1", "ls --stale", |ran| ran.code == 0);
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(listed.mentions("raw/last"), "a confirmed put is hidden");
+        shell(&basin, &format!("test ! -e {view:?}/data/FORMAT; umount {view:?}"));
+        basin.restart("r1");
+        assert!(basin.run("r1", "get raw/old --stale").out == "frame".repeat(10_000));
+    });
+}
+
 #[test]
 #[should_panic(expected = "a confirmed put is hidden")]
 fn known_issue_also_if_the_node_may_not_look_beneath_it() {

@@ -60,7 +60,10 @@ pub fn through(folder: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
 }
 
-/// The mount above a mount point, as it is with nothing mounted in it. Only root may have such a view.
+/// Names a folder to which one above the data disk is bound without its mounts, as by the shipped unit.
+const VIEW: &str = "CORVID_BENEATH";
+
+/// A folder above a mount point, as it is with nothing mounted in it. Only root can make such a view.
 pub struct Beneath {
     top: PathBuf,
     view: OwnedFd,
@@ -68,6 +71,17 @@ pub struct Beneath {
 
 impl Beneath {
     pub fn of(point: &Path) -> Option<Self> {
+        Self::made(point).or_else(|| Self::given(point))
+    }
+
+    fn given(point: &Path) -> Option<Self> {
+        let view = File::open(std::env::var_os(VIEW)?).ok()?;
+        let top =
+            point.parent()?.ancestors().find(|it| identity(it) == identity(&through(&view)))?;
+        Some(Self { top: top.into(), view: view.into() })
+    }
+
+    fn made(point: &Path) -> Option<Self> {
         let top = mount_point(point.parent()?).unwrap_or(Path::new("/"));
         let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
         Some(Self { top: top.into(), view: open_tree(CWD, top, flags).ok()? })
@@ -79,6 +93,6 @@ impl Beneath {
 
     /// Whether the view and the ordinary path lead to the same place.
     pub fn shares(&self, path: &Path) -> bool {
-        mount_point(path).unwrap_or(Path::new("/")) == self.top
+        mount_point(path) == mount_point(&self.top)
     }
 }
