@@ -4,7 +4,7 @@
 //! a copy that is made by hand is as good as one that came over a link.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use corvid_core::fleet::Fleet;
 use corvid_formats::{Source, parse_fleet, parse_kind};
@@ -48,6 +48,9 @@ pub struct Clauses {
     /// The BLAKE3 hash of each kind's program, where the authority had it at hand.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub programs: BTreeMap<String, String>,
+    /// The hash of each installed file that the authority had under the same path. Such a copy is whole.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub samples: BTreeMap<PathBuf, String>,
     /// The kinds without a hash for which the authority vouches that all nodes have the program.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub installed: BTreeMap<String, Installed>,

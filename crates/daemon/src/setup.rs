@@ -109,11 +109,12 @@ impl Setup {
     /// Whether a running node can take up the `next` without a new start.
     pub(crate) fn differs_only_in_kinds(&self, next: &Self) -> bool {
         let rest = |setup: &Self| {
-            let (at, programs, installed, bundles, earlier, kinds) = Default::default();
+            let (at, programs, samples, installed, bundles, earlier, kinds) = Default::default();
             (
                 Clauses {
                     at,
                     programs,
+                    samples,
                     installed,
                     bundles,
                     earlier,

@@ -32,6 +32,9 @@ pub struct Vouches {
     /// That of a removed kind stays, since it may come back under another version.
     #[serde(default)]
     kinds: BTreeMap<String, Vouch>,
+    /// They are new, on a node that has run an earlier release.
+    #[serde(skip)]
+    are_inherited: bool,
     #[serde(skip)]
     home: Home,
     /// Where they are stored.
@@ -61,10 +64,15 @@ impl Signed {
         let is_signed = |path: &PathBuf| {
             Some(path) == program.as_ref()
                 // Like one on `PATH`, the system's own interpreter serves all versions of a bundle.
-                || bundle.is_some() && ["/bin", "/usr/bin"].iter().any(|it| path.starts_with(it))
+                || bundle.is_some() && is_the_systems(path)
                 || bundle.as_ref().is_some_and(|it| path.to_string_lossy().starts_with(&**it))
         };
         programs::named_paths(kind).filter(|path| !is_signed(path)).collect()
+    }
+
+    /// The installed files that may be cut copies, unless they are as the authority's.
+    pub fn copied_by_hand(&self, kind: &Kind) -> impl Iterator<Item = PathBuf> + use<> {
+        self.installed_paths(kind).into_iter().filter(|path| !is_the_systems(path))
     }
 
     /// Whether it has neither a program on `PATH` nor an installed folder.
@@ -78,6 +86,19 @@ impl Signed {
         let is_any_signed = self.program || self.bundle.is_some();
         kind.command.is_some() && (!is_any_signed || !self.installed_paths(kind).is_empty())
     }
+}
+
+/// A package manager puts a file there only when it is whole.
+fn is_the_systems(path: &Path) -> bool {
+    ["/bin", "/usr/bin"].iter().any(|it| path.starts_with(it))
+}
+
+/// The hash of each file that nodes must be given by hand, as far as this machine has them.
+pub fn samples(charter: &Charter) -> BTreeMap<PathBuf, String> {
+    let kinds = charter.fleet.kinds.iter();
+    let paths = kinds.flat_map(|(name, kind)| Signed::of(charter, name).copied_by_hand(kind));
+    let files = paths.filter(|path| path.is_absolute() && path.is_file());
+    files.filter_map(|path| Some((path.clone(), hash(&path)?))).collect()
 }
 
 /// The device and inode of the fleet file's folder, which may be moved or reached by many paths.
@@ -142,10 +163,14 @@ impl Vouch {
         *self = Self { serial, heard, signed, displaced, ..Self::of(version) };
     }
 
+    fn is_new(&self, name: &Path) -> bool {
+        !self.files.contains_key(name) && !self.missing.contains(name)
+    }
+
     fn bind_new_files(&mut self, paths: &[PathBuf], home: Home) {
         for path in paths {
             let name = home.name(path);
-            if self.files.contains_key(name) || self.missing.contains(name) {
+            if !self.is_new(name) {
                 continue;
             }
             if path.is_file() && !programs::is_being_written(path) {
@@ -195,15 +220,27 @@ impl Vouches {
 
     fn take_up_all(&mut self, settings: &Settings, charter: &Charter) {
         let latest = read_latest(settings);
+        // A rehearsal's fleet has no authority, and its programs are on the operator's own machine.
+        let has_authority =
+            charter.clauses.at.or(latest).is_some() || issued_path(&settings.fleet).exists();
+        let is_trusting = std::mem::take(&mut self.are_inherited) || !has_authority;
         for (name, kind) in charter.fleet.kinds.iter().filter(|it| it.1.command.is_some()) {
             if programs::answers(kind) {
-                self.take_up(charter, name, kind, latest);
+                self.take_up(charter, name, kind, latest, is_trusting);
             }
         }
     }
 
-    /// `latest` is the time of the latest charter that the node has run on.
-    fn take_up(&mut self, charter: &Charter, name: &str, kind: &Kind, latest: Option<Timestamp>) {
+    /// `latest` is the time of the latest charter that the node has run on. Unless `has_word`, or
+    /// somebody vouches now, a file that is seen for the first time must be as the authority's.
+    fn take_up(
+        &mut self,
+        charter: &Charter,
+        name: &str,
+        kind: &Kind,
+        latest: Option<Timestamp>,
+        mut has_word: bool,
+    ) {
         let parts = Signed::of(charter, name);
         let is_of_version = |vouch: &Vouch| vouch.version.as_ref() == Some(&kind.version);
         if kind.name(name) != name {
@@ -231,6 +268,7 @@ impl Vouches {
             // A node that has lost its vouches may have heard this one, and changed programs since.
             && (vouch.version.is_some() || latest < Some(term.at))
         {
+            has_word = true;
             if !vouch.is_ahead {
                 vouch.give_anew(&kind.version);
             } else if !is_of_version(vouch) && !parts.is_all_hashed(kind) {
@@ -245,10 +283,19 @@ impl Vouches {
         }
         vouch.signed = signed.cloned();
         if is_of_version(vouch) {
-            vouch.is_ahead = false;
+            has_word |= std::mem::take(&mut vouch.is_ahead);
+            let mut unproven = Vec::from_iter(parts.copied_by_hand(kind));
+            unproven.retain(|it| !has_word && vouch.is_new(self.home.name(it)) && it.is_file());
             // An unsigned fleet file may follow.
             vouch.files.extend(copied.map(|(it, path)| (self.home.name(&path).into(), it.clone())));
             vouch.bind_new_files(&parts.installed_paths(kind), self.home);
+            let is_whole = |path: &PathBuf| {
+                let sample = charter.clauses.samples.get(path);
+                sample.is_some() && sample == vouch.files.get(self.home.name(path))
+            };
+            if !unproven.iter().all(is_whole) {
+                vouch.version = None;
+            }
         }
     }
 
@@ -347,7 +394,11 @@ impl Vouches {
             }
         }
         kinds.extend(charter.outdated.keys().map(|name| (name.clone(), Vouch::default())));
-        Self { kinds, ..Self::default() }
+        Self {
+            kinds,
+            are_inherited: held.exists() || read_latest(settings).is_some(),
+            ..Self::default()
+        }
     }
 }
 

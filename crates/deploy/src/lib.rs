@@ -302,6 +302,11 @@ impl<'a> Deployment<'a> {
         self.bundles = Bundles::cut(source, &self.fleet, self.dir, old.as_ref())?;
         self.warnings.extend(self.bundles.warnings());
         self.bundles.add_to(&mut clauses, &self.fleet, old.as_ref());
+        let draft = Charter::sign(source.text(), &clauses, &self.authority)?;
+        // Paths are as every node reads them, but for those in its own folder.
+        let draft = Charter::parse(&Source::new(source.path(), &draft))?;
+        clauses.samples = corvid_daemon::vouches::samples(&draft);
+        self.warnings.extend(programs::unvouched(&draft, old.as_ref().map(|old| &old.fleet)));
         let mut text = Charter::sign(source.text(), &clauses, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {
             // The operator's clock may have been set back.
@@ -311,8 +316,6 @@ impl<'a> Deployment<'a> {
         }
         if let Some(old) = old {
             self.amended = old.text() != text;
-            let new = Charter::parse(&Source::new(source.path(), &text))?;
-            self.warnings.extend(programs::unvouched(&new, &old.fleet));
             // An earlier release may have recorded neither.
             let commands = programs::commands(&Source::new(source.path(), &old.text()))?;
             record::note(&mut self.record.commands, &old.fleet, &commands);

@@ -108,14 +108,16 @@ pub fn installed(
     Ok(installed)
 }
 
-/// A warning for each new version that no node will run until somebody vouches for it.
-pub fn unvouched(new: &Charter, old: &Fleet) -> Vec<String> {
+/// A warning for each new kind or version that no node will run until somebody vouches for it.
+pub fn unvouched(new: &Charter, old: Option<&Fleet>) -> Vec<String> {
     let mut warnings = Vec::new();
     for (name, kind) in new.fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some()) {
-        if old.kinds.get(name).is_some_and(|was| was.version != kind.version)
-            && Signed::of(new, name).needs_vouch(kind)
-            && !new.clauses.installed.contains_key(name)
-        {
+        let signed = Signed::of(new, name);
+        let is_unknown = match old.and_then(|old| old.kinds.get(name)) {
+            Some(was) => was.version != kind.version && signed.needs_vouch(kind),
+            None => kind.name(name) == name && signed.copied_by_hand(kind).any(|it| !it.exists()),
+        };
+        if is_unknown && !new.clauses.installed.contains_key(name) {
             warnings.push(format!(
                 "kind {name}: a node runs this version once it is told `corvid installed {name} {}`; \
                  if all nodes have the program already, add --installed {name}",

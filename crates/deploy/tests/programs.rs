@@ -338,16 +338,52 @@ fn a_folder_with_no_record_of_commands_goes_by_its_last_signed_file() {
     init(&node.path("fleet.toml"), &node.path("out"), &Request::default()).unwrap_err();
 }
 
-/// It passes for as long as its bug shows.
+/// The script is written once for the authority's machine, if that has it, and once for the node's.
 #[test]
-fn known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind() {
-    let node = Node(TempDir::new().unwrap());
-    node.write("sh", "1");
-    node.write("script", "half");
-    node.sign(1);
-    assert!(node.runs_after_a_start(), "this is no longer a known issue");
-    node.write("script", "half and half");
+fn a_cut_copy_does_not_run_though_it_is_there_before_its_kind() {
+    for sample in [None, Some("half and half")] {
+        for (copy, is_added) in [("half", false), ("half", true), ("half and half", true)] {
+            let node = Node(TempDir::new().unwrap());
+            node.write("sh", "1");
+            if is_added {
+                node.sign_kind("other={synthetic=true}", &[]);
+                node.runs_after_a_start();
+            }
+            sample.inspect(|text| node.write("script", text));
+            node.sign(1);
+            node.write("script", copy);
+            let starts = [node.runs_after_a_start(), node.runs_after_a_start()];
+            assert_eq!(starts, [sample == Some(copy); 2], "{copy} for {sample:?}");
+            node.write("script", "another build");
+            assert!(!node.runs_after_a_start());
+            node.vouch(1);
+            assert!(node.runs_after_a_start());
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_a_command_comes_to_name_inside_a_script() {
+    let node = Node::at_version_1();
+    let (script, folder) = (format!("cat {} | sort", node.path("table").display()), node.path(""));
+    node.write("table", "half and half");
+    let command = [node.path("sh"), "-c".into(), script.into()];
+    node.sign_kind(&format!("k={{version='1',command={command:?},readable=[{folder:?}]}}"), &[]);
+    node.write("table", "half");
     assert!(!node.runs_after_a_start());
+}
+
+#[test]
+fn another_build_runs_at_once_on_the_word_of_the_authority_or_the_installer() {
+    for installed in [&["k"][..], &[]] {
+        let node = Node(TempDir::new().unwrap());
+        node.sign_command(1, &[node.path("sh")], installed);
+        node.write("sh", "1");
+        if installed.is_empty() {
+            node.vouch(1);
+        }
+        assert!(node.runs_after_a_start());
+    }
 }
 
 #[test]
