@@ -56,6 +56,8 @@ struct Panel {
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
     candidacy: Option<(Candidacy, Millis)>,
+    /// The answers of the starts that it asked. In the ledger, a node's next start replaces them.
+    gathered: BTreeMap<NodeId, Answer>,
     /// The open term, and since when on the local clock it is known here.
     opened: (Option<TermId>, Millis),
     /// The same for the highest term.
@@ -136,7 +138,23 @@ impl Panel {
     }
 
     fn answers<'a>(&'a self, id: PanelId, ledger: &'a Ledger) -> impl Iterator<Item = &'a Answer> {
-        self.answered.iter().filter_map(move |&node| ledger.answer(id, node))
+        self.answered.iter().filter_map(move |&node| self.answer(id, node, ledger))
+    }
+
+    fn answer<'a>(&'a self, id: PanelId, node: NodeId, ledger: &'a Ledger) -> Option<&'a Answer> {
+        self.gathered.get(&node).or_else(|| ledger.answer(id, node))
+    }
+
+    /// Otherwise every start that has answered would have to last until the farthest one has.
+    fn gather(&mut self, id: PanelId, ledger: &Ledger) {
+        let Some((candidacy, _)) = &self.candidacy else { return self.gathered.clear() };
+        self.gathered.retain(|_, answer| answer.to == Some(candidacy.term));
+        for (&node, &start) in &candidacy.asked {
+            let is_asked = |it: &&Answer| (it.by, it.to) == (start, Some(candidacy.term));
+            if let Some(answer) = ledger.answer(id, node).filter(is_asked) {
+                self.gathered.entry(node).or_insert_with(|| answer.clone());
+            }
+        }
     }
 }
 
@@ -232,6 +250,8 @@ impl AcceptanceMut<'_> {
         if panel.highest.0 != highest {
             panel.highest = (highest, self.cx.now);
         }
+        panel.candidacy.take_if(|(candidacy, _)| !candidacy.stands(&terms));
+        panel.gather(id, &self.cx.ledger);
         self.drop_spent_testimony(id, panel);
         if terms.proposed.is_empty() && std::mem::take(&mut panel.owes_answer) {
             self.write_answer(id, panel, &terms);
@@ -240,7 +260,6 @@ impl AcceptanceMut<'_> {
         if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
             return;
         }
-        panel.candidacy.take_if(|(candidacy, _)| !candidacy.stands(&terms));
         if panel.candidacy.is_some() && self.cx.sync.is_scoped() {
             self.take_testified_plans(id, panel, &terms);
         }
@@ -462,7 +481,11 @@ impl AcceptanceMut<'_> {
     ) -> Attendance {
         let highest = terms.highest();
         let sight = |node| {
-            let answer = self.cx.ledger.answer(id, node);
+            // A further attempt must ask the latest start.
+            let answer = match starts {
+                Starts::Named => panel.answer(id, node, &self.cx.ledger),
+                Starts::LastHeard => self.cx.ledger.answer(id, node),
+            };
             let answered = answer.filter(|it| it.to == highest.map(|term| term.id)).map(|it| it.by);
             let asked = panel
                 .candidacy
@@ -471,7 +494,9 @@ impl AcceptanceMut<'_> {
             let mut seen = self.selection().sighting(node);
             seen.has_answered = answered.is_some();
             // A neighbour's start is certain. Of any other, the clocks tell least reliably.
-            if !seen.is_linked {
+            if starts == Starts::Named && panel.gathered.contains_key(&node) {
+                seen.start = answered;
+            } else if !seen.is_linked {
                 let seated = highest.and_then(|term| term.start_of(node));
                 let seated = seated.filter(|&start| start != Sighting::unknown_start(node));
                 let heard = seen.start.filter(|_| starts == Starts::LastHeard);

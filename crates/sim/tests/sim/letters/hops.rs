@@ -96,6 +96,26 @@ fn witnesses_that_are_hops_apart_accept_though_each_restarts_every_two_hours() {
     assert_eq!(accepted_with_restarts_every(2 * HOUR), 10, "results wait for a term");
 }
 
+/// All three must answer, and the near one restarts within each round trip to the far one.
+#[test]
+fn an_answer_counts_though_its_node_restarts_before_the_farthest_answer_comes() {
+    let sky = Sky::default().row((0, DAY), ["lander-1", "lander-2"], [20_000_000; 2], 0).row(
+        (0, DAY),
+        ["lander-1", "lander-3"],
+        [20_000_000; 2],
+        LIGHT_TIME,
+    );
+    let witnesses = "witnesses = ['lander-1', 'lander-2', 'lander-3']";
+    let plan = format!("{witnesses}\n{}", tasks("out", "lander-1"));
+    let script = Script::new().landers(3).file("contacts.csv", &sky.file());
+    let mut world = script.submit("lander-1", &plan).start();
+    for _ in 0..24 {
+        world.run_for(30 * MINUTE).unwrap();
+        world.inject(NodeId(1), FaultKind::Crash { lasting: MINUTE });
+    }
+    assert_eq!(audited(world).accepted, 10, "results wait for a term");
+}
+
 /// After two days of proposals that failed, so many of the six come together. The rest are destroyed.
 fn accepted_soon_after_a_meeting_of(survivors: usize) -> u64 {
     let mut world = row_with_restarts_every(2 * HOUR, 2 * DAY);
