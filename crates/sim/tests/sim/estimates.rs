@@ -102,15 +102,33 @@ fn every_node_hears_how_many_tasks_were_late_also_across_a_restart() -> Outcome 
 }
 
 #[test]
-#[should_panic(expected = "the run is stopped")]
-fn known_issue_a_linked_holder_finishes_a_run_that_outlasts_its_lease() {
-    let plan = "[[tasks]]\nname = 't/1'\nkind = 'work'\ninputs = ['raw/1']\nruntime = '3m'\n\
-                output_size = '1 MB'\ndeadline = '1h'\n";
-    let script = Script::new().with("runtime_factor = 15").landers(3).rovers(3, "64 GB");
-    let mut world = script.submit("lander-1", plan).start();
+fn a_linked_holder_finishes_a_run_that_outlasts_its_lease() {
+    for (runtime, factor, deadline) in [("3m", 15, "1h"), ("3s", 1000, "1h"), ("3s", 1000, "1m")] {
+        let mut world = overdue_run(runtime, factor, deadline);
+        assert!(finishes(&mut world, 1, 12 * HOUR));
+        assert_eq!(audited(world).most_runs, 1, "the run is stopped");
+    }
+}
+
+#[test]
+fn its_task_is_claimed_all_the_same_if_it_is_lost_meanwhile() {
+    let mut world = overdue_run("3m", 15, "1h");
+    world.run_for(HOUR / 2).unwrap();
+    world.inject(NodeId(3), corvid_formats::scenario::FaultKind::Destroy);
+    assert!(finishes(&mut world, 1, 3 * HOUR));
+    assert_eq!(audited(world).most_runs, 2);
+}
+
+/// The input of a task that takes `factor` times its estimate has just come, long after its deadline.
+fn overdue_run(runtime: &str, factor: u32, deadline: &str) -> corvid_sim::Simulation {
+    let plan = format!(
+        "[[tasks]]\nname = 't/1'\nkind = 'work'\ninputs = ['raw/1']\nruntime = '{runtime}'\n\
+         output_size = '1 MB'\ndeadline = '{deadline}'\n"
+    );
+    let script = Script::new().with(&format!("runtime_factor = {factor}"));
+    let mut world = script.landers(3).rovers(3, "64 GB").submit("lander-1", &plan).start();
     world.connect_all(&[0, 1, 2, 3, 4, 5].map(NodeId), FAST);
     world.run_for(3 * HOUR).unwrap();
     world.put_now(NodeId(3), "raw/1", 1_000).unwrap();
-    assert!(finishes(&mut world, 1, 12 * HOUR));
-    assert_eq!(audited(world).most_runs, 1, "the run is stopped");
+    world
 }

@@ -1,6 +1,7 @@
 //! Finding tasks whose leases have ended undone, and claiming those that the policy picks.
 
 mod chains;
+mod renewing;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

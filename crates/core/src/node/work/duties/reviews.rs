@@ -31,6 +31,7 @@ impl WorkMut<'_> {
     }
 
     pub(super) fn review_in_time(&mut self) {
+        self.renew_leases();
         let now = self.cx.mission_time();
         while let Some(first) = self.work.agenda.reviews.0.first_entry() {
             if *first.key() > now {

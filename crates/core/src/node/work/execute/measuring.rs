@@ -112,6 +112,23 @@ impl Mean {
 }
 
 impl WorkMut<'_> {
+    /// Or the result would count as one that the claim has given up on.
+    pub(in crate::node::work) fn carry_run_into(&mut self, task: TaskId, epoch: u32) {
+        let jobs = self.work.slots.jobs.values_mut();
+        jobs.filter(|job| job.lineage.task == task).for_each(|job| job.epoch = epoch);
+    }
+
+    /// The running tasks that are past their deadline, and how long each has run.
+    pub(in crate::node::work) fn overdue_runs(&self) -> impl Iterator<Item = (TaskId, Millis)> {
+        let slots = &self.work.slots;
+        let late = slots.occupancy.occupants(self.cx.now);
+        late.filter(|(_, run)| run.urgency.due <= self.cx.mission_time()).flat_map(|(id, run)| {
+            let job = &slots.jobs[&id];
+            let others = job.outputs.iter().copied().filter(|&it| it != job.lineage.task);
+            others.chain([job.lineage.task]).map(move |task| (task, run.ran))
+        })
+    }
+
     /// Learns from a run that took this long here, and gave an output of this size at full scale.
     pub(super) fn measure_run(&mut self, task: TaskId, ran: Millis, output_bytes: u64) {
         let Some(known) = self.plans.get(&task.plan) else { return };
