@@ -54,6 +54,31 @@ fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome
     Ok(())
 }
 
+/// The others hear of the result, and wait for the node that made it.
+#[test]
+fn a_node_without_slots_claims_the_task_whose_unsaved_result_it_has_lost() -> Outcome {
+    let keys = "runtime = '10s'\ndeadline = '2h'\ninputs = ['raw/1']\nnear = 'rover-1'";
+    let plan = task(keys).replace("1 kB", "2 GB");
+    let mut world = Script::new().rovers(2, "64 GB").landers(2).submit("lander-1", &plan).start();
+    let (all, [maker]) = (connect_fleet(&mut world), world.ids(["rover-1"]));
+    world.run_for(MINUTE)?;
+    world.put_now(maker, "raw/1", MB)?;
+    world.run_for(20 * SECOND)?;
+    assert!(world.audit().was_saved("raw/1") && !world.audit().was_saved("t"));
+    assert_eq!(world.audit().runners("t").len(), 1);
+    world.cut_all(&all);
+    world.inject(maker, FaultKind::Wipe { lasting: SECOND });
+    world.run_for(MINUTE)?;
+    world.command(
+        maker,
+        Command::Throttle { node: maker, slots: 0, after: 0, lasting: 48 * HOUR },
+    )?;
+    connect_fleet(&mut world);
+    assert!(world.wait_for(HOUR, is_final)?, "the task waits");
+    audited(world);
+    Ok(())
+}
+
 #[test]
 fn a_cut_off_team_claims_in_time_what_is_to_be_delivered_to_it() -> Outcome {
     let keys = "runtime = '10s'\ndeadline = '6h'\ninputs = ['frame', 'gain']\nnear = 'rover-7'\n\
