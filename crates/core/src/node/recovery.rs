@@ -51,6 +51,7 @@ impl Node {
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
                 Record::Number(_) | Record::Authority(_) => {}
                 Record::Spending(spending) => self.work_mut().resume_spending(spending),
+                Record::Unoffered(packs) => self.storage.load_unoffered(packs),
                 Record::Stops(stops) => self.work_mut().load_stops(stops),
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),

@@ -198,8 +198,21 @@ impl Sweeps {
     /// A ticket for this moment. Every contact in the fleet carries some bytes for each node that has asked.
     pub fn ask(&mut self) -> Ticket {
         let wanted = self.ended + u32::from(self.under_way.is_some()) + SWEEPS_A_TICKET;
-        self.is_unsaved |= std::mem::replace(&mut self.wanted, wanted) != wanted;
+        self.is_unsaved |= self.wanted < wanted;
+        self.wanted = self.wanted.max(wanted);
         Ticket(wanted)
+    }
+
+    /// The same, but a sweep that is under way begins again, so that signatures tell of this moment.
+    pub fn ask_afresh(&mut self) -> Ticket {
+        self.is_unsaved |= self.under_way.take().is_some();
+        self.ask()
+    }
+
+    /// Whether the node has acted on all that this one knew as it took the ticket, and has been heard since.
+    pub fn has_answered(&self, ticket: Ticket, node: NodeId) -> bool {
+        let has_signed = self.own().is_some_and(|it| it.signed.nodes.contains(&node.0));
+        ticket.0 < self.ended + SWEEPS_A_TICKET + u32::from(has_signed)
     }
 
     pub fn has_passed(&self, ticket: Ticket) -> bool {

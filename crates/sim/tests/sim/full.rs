@@ -152,6 +152,59 @@ fn cache_that_is_still_arriving_leaves_room_for_raw_data() -> Outcome {
     Ok(())
 }
 
+/// A rover has made 100 MB of results while it was cut off. Gives how many frames of 10 MB it then takes.
+fn frames_beside_results(meanwhile: impl Fn(&mut Simulation, [NodeId; 2])) -> usize {
+    let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..10' }\nkind = 'work'\ninputs = ['raw/0']\n\
+                runtime = '10s'\noutput_size = '10 MB'\ndeadline = '1d'\nnear = 'rover-1'\n";
+    let mut world = Script::new().rovers(1, "400 MB").landers(3).submit("lander-1", plan).start();
+    let (all, pair) = (Vec::from_iter(world.scenario().fleet.ids()), ["rover-1", "lander-1"]);
+    let pair @ [rover, _] = world.ids(pair);
+    world.connect_all(&all, FAST);
+    world.run_for(MINUTE).unwrap();
+    world.cut_all(&all);
+    world.run_for(MINUTE).unwrap();
+    world.put_now(rover, "raw/0", 1).unwrap();
+    world.run_for(HOUR).unwrap();
+    assert_eq!(world.audit().runners("t/10").len(), 1);
+    meanwhile(&mut world, pair);
+    let mut frames = 0;
+    while world.put_now(rover, &format!("frame/{frames}"), 10 * MB).is_ok() {
+        world.run_for(MINUTE).unwrap();
+        frames += 1;
+    }
+    world.connect_all(&all, FAST);
+    world.run_for(24 * HOUR).unwrap();
+    assert_eq!(audited(world).accepted, 10, "a result that made way is not made again");
+    frames
+}
+
+#[test]
+fn results_that_no_peer_was_offered_cost_no_frame_and_are_made_again() {
+    assert_eq!(frames_beside_results(|_, _| ()), 39);
+    let after_a_restart = frames_beside_results(|world, [rover, _]| {
+        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        world.run_for(HOUR).unwrap();
+    });
+    assert_eq!(after_a_restart, 39);
+}
+
+/// The lander may have stored them, and the rover not have heard of that.
+#[test]
+fn results_that_a_peer_may_count_on_stay_even_over_a_restart() {
+    let frames = frames_beside_results(|world, [rover, lander]| {
+        world.connect(rover, lander, FAST);
+        assert!(
+            world
+                .wait_for(HOUR, |it| (1..=10).any(|i| has(it, lander, &format!("t/{i}"))))
+                .unwrap()
+        );
+        world.cut(rover, lander);
+        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        world.run_for(HOUR).unwrap();
+    });
+    assert!(frames < 39, "{frames}");
+}
+
 #[test]
 fn jammed_rovers_do_not_fill_a_lander_s_reserve() -> Outcome {
     let lander = "storage = \"400 MB\"\nslots = 1\nproduces = \"100 MB\"";

@@ -278,7 +278,8 @@ impl<'a> Inspector<'a> {
     /// succeed. Putting again what is here may take no room.
     pub fn room_to_put(&self, name: &str, size: u64) -> u64 {
         let cx = &self.node.cx;
-        let free = self.node.storage.room_for_raw(cx, cx.full_size(size)) / cx.data_scale;
+        let room = self.node.storage.room_for_raw(cx, cx.full_size(size));
+        let free = (room + self.node.storage.unoffered_bytes(cx)) / cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 

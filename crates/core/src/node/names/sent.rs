@@ -10,14 +10,17 @@
 //!
 //! A seal needs evidence that no name is lacking: either the list is whole and the roll of each
 //! missing pack in it has come, or two [sweeps](crate::sync::sweeps) have passed since the last loss
-//! was made known. Time is no evidence, so only a retired node is given up on.
+//! was made known. Time is no evidence, so only a retired node is given up on. With a whole list, the
+//! word of the starts that had the [`offers`] can be enough.
+
+mod offers;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
-use crate::io::{Effect, Write};
+use crate::io::Write;
 use crate::ledger::clocks::Clocks;
 use crate::ledger::copies::PackCell;
 use crate::node::access::{Lookup, NamesMut};
@@ -35,6 +38,10 @@ pub struct Sent {
     /// Each [`Sign::Gap`] is among these, and stands for packs whose ids are not known.
     missing: PackSet,
     ticket: Option<Ticket>,
+    /// The rest of the list.
+    offers: PackSet,
+    /// From when those who had the offers were asked for every missing pack.
+    inquiry: Option<Ticket>,
     /// Whether some of the missing packs may not have been asked about.
     has_news: bool,
 }
@@ -98,13 +105,17 @@ impl Lookup<'_> {
 impl NamesMut<'_> {
     /// Call at the end of each step.
     pub fn note_offers(&mut self) {
+        self.storage.note_offered_results(self.cx);
         if self.cx.spec().role > Role::Rover && self.storage.shelf().used_bytes > 0 {
             self.list(Sign::Used.of_node(self.cx.me));
         }
         let mut found = PackSet::default();
-        let offered = self.cx.step.effects.iter().flat_map(Effect::consigned);
-        for pack in Vec::from_iter(offered.filter(|&pack| self.holds_own_raw(pack))) {
+        let offered = (self.cx.step.effects.iter()).flat_map(|it| {
+            it.consigned().into_iter().zip(offers::receiver_of(it).into_iter().cycle())
+        });
+        for (pack, to) in Vec::from_iter(offered.filter(|&(pack, _)| self.holds_own_raw(pack))) {
             self.list(pack);
+            self.list_offer(pack, to);
             found.extend(Some(pack).filter(|&it| self.names.sent.missing.contains(it)));
         }
         if !found.is_empty() {
@@ -125,8 +136,10 @@ impl NamesMut<'_> {
     }
 
     pub fn load_sent(&mut self, PackId { start, seq }: PackId, count: u32) {
-        if start.node == self.cx.me && count > 0 {
-            self.names.sent.packs.insert_run(start, seq..seq.saturating_add(count));
+        let Sent { packs, offers, .. } = &mut self.names.sent;
+        if count > 0 {
+            let part = if start.node == self.cx.me { packs } else { offers };
+            part.insert_run(start, seq..seq.saturating_add(count));
         }
     }
 
@@ -267,6 +280,7 @@ impl NamesMut<'_> {
 
     fn ask_every_node(&mut self) {
         let ticket = self.cx.sync.sweeps.ask();
+        self.names.sent.inquiry = None;
         if self.names.sent.ticket.replace(ticket) != Some(ticket) {
             self.cx.write(Write::Put(Record::SealTicket(ticket)));
         }
@@ -281,8 +295,8 @@ impl NamesMut<'_> {
             || !sent.packs.contains(pack) && (!sent.has_start(pack.start) || was_taken())
     }
 
-    /// Asks for the names that it may lack, and tells whether any can still come.
-    fn seek_own_names(&mut self) -> bool {
+    /// Asks for the names that it may lack. If any can still come, it gives their listed packs.
+    fn seek_own_names(&mut self) -> Option<Vec<PackId>> {
         self.note_hearsay();
         self.names.sent.has_news = false;
         let (sent, shelf) = (&self.names.sent, self.storage.shelf());
@@ -290,17 +304,20 @@ impl NamesMut<'_> {
         let is_told = |pack| self.names.rolls.is_public(pack) || shelf.has(pack) || is_booked(pack);
         let untold = sent.missing.iter().filter(|&pack| !Sign::is_any(pack) && !is_told(pack));
         let untold = Vec::from_iter(untold);
-        if !untold.iter().any(|&pack| sent.packs.contains(pack))
-            && !sent.missing.iter().any(|pack| self.shows_gap(pack))
-        {
-            return false;
+        let listed = Vec::from_iter(untold.iter().copied().filter(|&it| sent.packs.contains(it)));
+        if listed.is_empty() && !self.has_gap() {
+            return None;
         }
         // Every ledger keeps a roll for good, so those of released data are asked for only now.
         if sent.ticket.is_none() || untold.iter().any(|&pack| !self.cx.ledger.is_forgotten(pack)) {
             self.cx.ledger.forget_packs(&untold);
             self.ask_every_node();
         }
-        self.names.sent.ticket.is_some_and(|it| !self.cx.sync.sweeps.has_passed(it))
+        self.names.sent.ticket.filter(|&it| !self.cx.sync.sweeps.has_passed(it)).map(|_| listed)
+    }
+
+    fn has_gap(&self) -> bool {
+        self.names.sent.missing.iter().any(|pack| self.shows_gap(pack))
     }
 
     /// Why this node may not know all that was put on it.
@@ -310,7 +327,8 @@ impl NamesMut<'_> {
                 "this node has met no other since it started, so its disk may be old".into(),
             );
         }
-        self.seek_own_names().then(|| {
+        let untold = self.seek_own_names()?;
+        (self.has_gap() || !self.are_denied_by_receivers(&untold)).then(|| {
             format!(
                 "this node's disk has lost data or is a copy, and {} yet to tell it the names: \
                  wait for a contact, or retire a node that is lost",

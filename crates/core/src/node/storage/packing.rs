@@ -1,11 +1,12 @@
 //! Putting new datasets into packs, and closing the packs so that they can travel.
 
-use std::collections::BTreeMap;
+mod unoffered;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Storage;
 use super::repeats::{Admission, Earlier};
-use super::room::Tenant;
 use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
 use crate::node::access::StorageMut;
@@ -28,6 +29,7 @@ pub struct Packing {
     pub(super) close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
+    unoffered: BTreeSet<PackId>,
 }
 
 impl Packing {
@@ -190,7 +192,7 @@ impl StorageMut<'_> {
         if matches!(admission, Admission::Store | Admission::StandBy(_)) {
             let needed = self.cx.full_size(blob.size);
             let refusal = |free| Refusal::Full { name: name.into(), needed, free };
-            self.make_room(needed, Tenant::Instrument).map_err(refusal)?;
+            self.make_room_for_raw(needed).map_err(refusal)?;
         }
         Ok((admission, origin, priority))
     }
@@ -281,6 +283,10 @@ impl StorageMut<'_> {
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
         self.cx.signal(Signal::PackClosed(manifest.clone()));
         self.cx.write(Write::Put(Record::Pack(manifest)));
+        if matches!(stream, Stream::Results { .. }) && !self.transport.is_in_touch() {
+            self.storage.packing.unoffered.insert(pack);
+            self.storage.save_unoffered(self.cx);
+        }
         self.review_pack(pack, true);
     }
 

@@ -173,8 +173,7 @@ fn seal_after_offers(to: &[usize], meanwhile: impl FnOnce(&mut Bench)) -> Option
 }
 
 #[test]
-#[should_panic(expected = "it waits for node 3")]
-fn known_issue_a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack() {
+fn a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack() {
     assert_eq!(seal_after_offers(&[4], |_| ()).expect("it waits for node 3"), ["raw/2"]);
     let take = |bench: &mut Bench| assert!(bench.transfer(ROVER, 4));
     assert_eq!(seal_after_offers(&[4], take).unwrap(), ["raw/1", "raw/2"]);
