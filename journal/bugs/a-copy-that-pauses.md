@@ -14,7 +14,7 @@ The vouch lists the paths that had no file, so that a restart is no second first
 
 **Cost.** A program that is installed after its fleet file needs `corvid installed`, or one `init --installed` for all nodes.
 
-**What is left.** If the first start or the signed file comes while a cut copy lies there, or while another user is writing it, the part is vouched for.
+**What that left.** If the first start or the signed file comes while a cut copy lies there, or while another user is writing it, the part is vouched for.
 Nothing on the node tells it from a whole file. A script that is cut after a line is itself a script. One operator installs it on purpose, and another's copy
 of the longer one is cut there: both nodes hold the same bytes and hear the same commands. Any rule that runs the first runs the second. Only a signed hash tells them apart, which `init` gives to the programs that it copies.
 
@@ -28,4 +28,17 @@ And the usual command, `init --installed`, vouches for whatever is there when th
 **It is a choice, and no limit,** as a second model judged. To refuse in both histories costs one command and no answer. `corvid installed` on the node is somebody's word that this copy is whole, which a start or a signed file is not.
 A hash beside the path in the fleet file would also do, where all machines have one build.
 
-**Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs. `known_issue_a_cut_copy_runs_if_it_is_there_before_its_kind` shows what is left.
+## The authority's copy is a sample
+
+The two refusals above have a middle. `init` signs the hash of each such file that its own machine has. A node still vouches by itself for a file that matches, and for those in `/bin` and `/usr/bin`.
+Any other takes `corvid installed`, or `init --installed`. So a fleet with one build needs no command, one with several is not refused, and no cut copy runs on nobody's word.
+
+One file that is unknown ends the kind's whole vouch. To leave only that file out would not do: a path inside a script counts only if it has a hash, so the file would have run unchecked.
+
+**Cost.** If the authority lacks the program, or has another build, each node's first installation takes the command. Whoever installs by hand has a shell there, and `init` names the command. Nodes keep the vouches that they have.
+A rehearsal's fleet has no authority, and still takes what is on the operator's machine.
+
+**What is left.** No hash covers a program that is found on `PATH`, or a folder. And a vouch that somebody gives for a cut copy is believed.
+
+**Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` and `a_cut_copy_does_not_run_though_it_is_there_before_its_kind`, in crates/deploy/tests/programs.rs.
+The second replaces a test in which the authority's own file was the cut one, which no rule can tell from a whole one.

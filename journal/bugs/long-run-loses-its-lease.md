@@ -16,7 +16,19 @@ The second is within the default time limit. The first took one run when its inp
 **Cause, by reading.** A lease is not extended while its task runs. An idle neighbour claims the token when the lease ends, and the holder then stops the run.
 Each claim allows twice as long as the last, so the task does finish.
 
-**Not tried.** The holder could claim its own token as the lease ends, or a node could leave an overdue task to a linked holder that says that it is running it.
-The second must not let a hung program keep its task past the time limit.
+A trace showed more. The first claim came 144 s after the run began, since the lease had ended hours before the input came. And the claimers took a linked holder for silent:
+once a plan is overdue, news comes every ten minutes, while an idle heir waits for a sixteenth of the deadline.
 
-`known_issue_a_linked_holder_finishes_a_run_that_outlasts_its_lease` is expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Count no linked holder as silent | It does not help two hops away, and an idle node also claims from a holder that it hears, if the lease ended long ago. Argued only |
+| Let the run go on without its token | The result comes on time, but each idle node in turn starts a copy. Argued only |
+| Extend the lease before it ends | A claimer that has not heard of that would break promise 4. Argued only |
+| **The holder claims its own token as the lease ends** | Chosen. It is an ordinary claim, and nobody can know sooner than the holder that it is allowed |
+
+Each lease is as long as the run so far, so a run of 50 minutes takes nine or ten. A lost holder's task waits for at most that long again, and a hung program ends at its time limit.
+A node with other work ready first waits for twice the estimate, or each task of a late backlog would get a cell of its own. Tasks that are not yet due are left alone, since they are claimed only from a holder that is missed.
+
+**A mistake.** The first form ran every task twice. A claim gives up on the unsaved results of earlier epochs, and the run had begun in one. It now moves to the new epoch.
+
+Each row above now takes one run. `a_linked_holder_finishes_a_run_that_outlasts_its_lease` has three such cases, and the test after it loses the holder.

@@ -4,24 +4,19 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
-- **A stopped run that keeps checkpoints holds its slot** for up to 10 s and a hash. `run` in the daemon's `jobs.rs` tells `Event::Exited` only for a run that finished or failed. Telling it for a stopped one too should cure that. This was found by reading, and a test needs a way to hold up the hash.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **[Rescued copies fill a lander](seeds-that-still-fail.md#rescued-copies-fill-a-lander).** Only a swarm seed shows it. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
-- **Repeats that are made a week ahead cost raw data on one seed** of a standing storm: 173 frames are refused, against 131 with a lead of two days. The cause was not found. By reading, other cache can also take a rover's reserve, as [passed packs did](../decisions/what-a-short-team-sends.md).
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
-- **A restored node without slots** never claims a task whose unsaved result it has lost, so the task waits. That is by reading.
 
 These are costs and gaps in the checks:
 
 - A revision with 200,000 deleted inputs holds the node's thread for [8 s](follower-waits-for-released-result.md#the-search-froze-the-node) in a test build.
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. The profile is flat, and mostly of the exchange of state.
-- `tests/bugs/repeat-made-twice` fails since repeats are made a week ahead. The repeat that is made twice is now the 49th, which begins long after the script has stopped waiting. It needs a set-up that reaches that time.
 - `tests/bugs/full-disk-cuts-accepted-output` once ended with an error of its own under load, and then passed. That was not traced.
 - Swarm seed 2301781005 was stopped after about ten CPU-minutes of a debug build, before its budget of events was spent. In its first four hours one lander takes 20,000 events and effects an hour. The rest was not traced.
-- Swarm seed 3000000905 is a test, and passes or stalls by small shifts of timing. In the stall, 56 proposals in a row fail.
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.
 

@@ -26,6 +26,25 @@ Also *dropping* a member that is heard by letter was built and lost. Each side o
 No rule can end that. Unless two starts are known to have been alive together, each may have answered from an empty disk, with a repair in between. Answering again proves no more, since the disks can be lost again.
 The rule could be narrowed: starts that have heard of *each other* were alive together, whomever the proposer asked. That would about halve how long they must last. Answers would have to list what they had heard, and it was not built.
 
+### Answers that a restart replaced
+
+Seed 3000000905 then passed or stalled by chance, with 56 proposals in a row failing. To measure that, its case was run with 16 seeds for the noise and the post. Each cell has the median wait for a result, in the best, the middle and the worst run.
+
+**Cause.** The ledger holds one answer for each node. A member that had answered, and then restarted, answered again, and so replaced the only answer that counted. Every start therefore had to last until the *farthest* answer was in,
+about 110 minutes, where starts last about 150. The model check never had this fault, since its proposer keeps the answers that it will use. The node now does the same, so the rule for opening is unchanged.
+
+| Design | Hours | Stalls for 96 hours |
+| --- | --- | --: |
+| Before, in 15 runs | 11, 33, no end | 4 |
+| The node that is nearest to the others outbids a farther proposer, in 18 runs | 11, 12, 75 | 0 |
+| **Answers are kept** | 13, 14, 21 | 0 |
+| Both, with turns of twelve attempts ([the patch](the-nearest-node-proposes.patch)) | 7, 9, 19 | 0 |
+
+The first guess was the proposer's place, since the first in line stood four hops from the far side. That gained in the middle, and hardly at the worst: even the centre failed 50 times in a row.
+On top of the fix it saves a third of the wait, for a byte of each term's id and four tuned constants. That was not worth it.
+
+`an_answer_counts_though_its_node_restarts_before_the_farthest_answer_comes` stages the cause.
+
 ## Sweeps
 
 A keeper needed two [sweeps](../decisions/sweeps.md) within one start, and a signer had to pass one on before it restarted. With nightly restarts, released data stayed until its room was needed.

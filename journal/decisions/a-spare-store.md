@@ -53,7 +53,16 @@ Mounts that flapped under load, with kills and power cuts, lost none of some 4,9
 **What is left.** A node that is not root cannot see beneath a mount. If a disk that it has never used is mounted while it is down, what it had confirmed stays there until the node next runs without the disk. The log warns of it once.
 Until that mount it sees just what a node sees that will never get a disk, so no earlier rule can help. Afterwards it sees what it would if the operator had emptied the folder first, and then it must carry on.
 Only a store that never lay in `data/` would avoid that, and then to copy or delete `data/` would no longer move or wipe a node. It is the operator's replacing of a disk, and the shipped unit waits for one that `fstab` lists.
-A second model judged that a choice, and no limit. Besides another layout, the unit could look beneath the mount as root before each start, by `ExecStartPre=+`. Neither was built.
-The same holds for a stale copy of the node's whole folder beneath its disk, since the note on the disk is then out of sight.
+A second model judged that a choice, and no limit. So the shipped unit now gives the node that sight, and only a node that is started otherwise, and not as root, still lacks it.
+
+| Option | Verdict |
+| --- | --- |
+| A mark beside the keys, such as a hard link to `FORMAT` | It tells a covered store from a deleted one, but leads to no data. The node could only warn, as it does, or refuse frames |
+| `ExecStartPre=+` runs the rescue as root | Root would move files along paths that the node's user can change |
+| **`BindPaths` with `norbind` shows the node's folder a second time, without its mounts** | Chosen. No code of Corvid runs as root, and the rescue is the same |
+
+The view lies under `/run`. Inside the node's folder, a task that may read that folder would reach the keys through it. The test makes the same mount by hand, and takes `CAP_SYS_ADMIN` from the node. It was not run under systemd itself.
+
+Nor can a node that is not root see a stale copy of the node's whole folder beneath its disk.
 
 **Tests.** crates/corvid/tests/mounts.rs has each kind of mount on real nodes, and crates/store/tests/store/joining.rs has rot and a full disk during the merge.

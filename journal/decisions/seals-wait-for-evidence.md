@@ -42,11 +42,11 @@ Any absent node can play that part, and any prefix. No farewell to the landers h
 If the list has survived and names a pack that nobody in reach has, it seems enough to hear the peers to which that was offered. It is not: such a peer may have passed the pack to both keepers, and then gone back to a snapshot.
 That loss is repaired at once, so it is within the promises, and it looks like a restart.
 
-That leaves one case in which the wait is wider than it must be: every start that was offered the pack is still running. [A patch](seals-wait-for-evidence.patch) lists those starts, and seals once each is in contact
+That leaves one case in which the wait need not be so wide: every start that was offered the pack is still running. So the node lists those starts, and seals once each is in contact
 and has signed a sweep that began after the names were asked for. Their tokens alone would not do, since a copy may be taken without one. Sixteen packs share an entry, or the list would grow by 64 bytes with every pack, for good.
 
-With the patch, `known_issue_a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack` passes, and so does the test after it. It was taken out again, because its further writes shift swarm seed 3000000905
-into the stall of [witnesses that restart faster than letters travel](../bugs/seeds-that-still-fail.md): with only those writes left out, that seed passes. Apply it once that stall is fixed. It does not help a new disk, which has no list.
+This does not help a new disk, which has no list. It was held back at first, because its further writes shifted swarm seed 3000000905 into [a stall that had another cause](../bugs/restarts-and-letters.md#answers-that-a-restart-replaced).
+`a_seal_waits_only_for_the_starts_that_were_offered_the_lost_pack` tests it.
 
 ## A count ends both the wait and the doubt
 

@@ -56,7 +56,7 @@ The two rules apply once a cut has outlasted the `silence`. A rover then starts 
 
 So results made late in a storm cost frames in every seed that refused any. The chosen rule gives up nearly all of the lead's gain on small disks.
 The milder one keeps more, but still refuses frames in a cut of six sols, and tasks can be run later. To delete unsaved results instead would break promise 1 if a peer had just taken a copy.
-In seed 9202 the chosen rule has 13,923 on time and 173 refused. **Most of that seed's rise from 131 is still unexplained.** Results of the cut's first two days may be the cause.
+In seed 9202 the chosen rule has 13,923 on time and 173 refused. [The rise from 131 was later traced](results-make-way-for-frames.md).
 `why` says of a task that is held back so only that it waits for a slot.
 
 On two real nodes, a week of repeats of 200,000 tasks each, without their inputs, left a node at about 50 MB, and one cancel of all took 0.06 s. A store of 0.6.0 had its week a minute after the upgrade.

@@ -335,7 +335,7 @@ async fn run(
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
     let leaves_bytes = has_ended || kind.keeps_checkpoints();
     let (ended, mut _place) = (Instant::now(), None);
-    if has_ended && programs.slow_hash(&job.kind).is_some() {
+    if leaves_bytes && programs.slow_hash(&job.kind).is_some() {
         let is_file =
             matches!(outcome, Outcome::Finished(Output { content: Content::File(_), .. }));
         _place = Some(programs.turns.place(is_file).await);

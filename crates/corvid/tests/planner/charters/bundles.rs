@@ -295,6 +295,41 @@ fn a_run_that_puts_rot_into_its_checkpoints_is_ended() {
     assert_eq!(fleet.0.run("r1", "get first --stale").out, "one");
 }
 
+/// Takes a lease on a file, so that whoever opens it waits, for as long as its input is open.
+const LEASE: &str = "
+import fcntl, os, signal, sys
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+file = os.open(sys.argv[1], os.O_RDONLY)
+while True:
+    try: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK); break
+    except BlockingIOError: pass
+while os.read(0, 1): os.write(1, b'.')
+";
+
+#[test]
+fn a_stopped_run_that_keeps_checkpoints_gives_up_its_slots_before_its_program_is_hashed() {
+    let fleet = Deployed::of(1, 1);
+    let large = fleet.0.path("large");
+    fs::File::create(&large).unwrap().set_len(500_000_000).unwrap();
+    let command = format!("['sh', '-c', 'touch began; sleep 999', {large:?}, '{{checkpoint}}']");
+    let kinds = format!("[kind.long]\ncommand = {command}\n[kind.tell]\ncommand = ['echo', 'one']");
+    fleet.init("desk", 1, &kinds);
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.told_on("r1", "first");
+    fleet.0.submit("r1", "long", &[("long", "long", "cores = 2")]).exits(0);
+    fleet.until("r1", "nodes --stale", |_| fleet.0.working_file("r1", "began").is_some());
+    let client = fleet.0.runtime.block_on(fleet.0.fleet.node("r1").client()).unwrap();
+    let aborted = || {
+        let metrics = fleet.0.runtime.block_on(client.metrics()).unwrap();
+        metrics.lines().rfind(|it| it.contains("jobs_aborted")).unwrap().to_owned()
+    };
+    let (before, mut lease) = (aborted(), python(LEASE, &large));
+    lease(b".");
+    fleet.0.run("r1", "cancel long").exits(0);
+    fleet.told_on("r1", "second");
+    assert_eq!(aborted(), before, "the slots were held until the hash had ended");
+}
+
 /// Covers a folder with a mount that nobody serves, for as long as its input is open.
 const HANG: &str = "
 import ctypes, os, sys
