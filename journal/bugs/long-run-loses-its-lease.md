@@ -23,12 +23,10 @@ once a plan is overdue, news comes every ten minutes, while an idle heir waits f
 | --- | --- |
 | Count no linked holder as silent | It does not help two hops away, and an idle node also claims from a holder that it hears, if the lease ended long ago. Argued only |
 | Let the run go on without its token | The result comes on time, but each idle node in turn starts a copy. Argued only |
-| Extend the lease before it ends | A claimer that has not heard of that would break promise 4. Argued only |
-| **The holder claims its own token as the lease ends** | Chosen. It is an ordinary claim, and nobody can know sooner than the holder that it is allowed |
+| The holder claims its own token as the lease ends | Built first. A claim gives up on the unsaved results of earlier epochs, so every task ran twice until the run moved to the new epoch too. Even then, a cut-off side's renewals outranked the other side's claim, and a task failed beside its sound result |
+| **The holder adds a lease, in the same epoch** | Chosen. A claim already waits for every lease that is known. A node that has not heard of this one may claim, as it could before |
 
 Each lease is as long as the run so far, so a run of 50 minutes takes nine or ten. A lost holder's task waits for at most that long again, and a hung program ends at its time limit.
 A node with other work ready first waits for twice the estimate, or each task of a late backlog would get a cell of its own. Tasks that are not yet due are left alone, since they are claimed only from a holder that is missed.
-
-**A mistake.** The first form ran every task twice. A claim gives up on the unsaved results of earlier epochs, and the run had begun in one. It now moves to the new epoch.
 
 Each row above now takes one run. `a_linked_holder_finishes_a_run_that_outlasts_its_lease` has three such cases, and the test after it loses the holder.

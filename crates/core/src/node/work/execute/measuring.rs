@@ -112,12 +112,6 @@ impl Mean {
 }
 
 impl WorkMut<'_> {
-    /// Or the result would count as one that the claim has given up on.
-    pub(in crate::node::work) fn carry_run_into(&mut self, task: TaskId, epoch: u32) {
-        let jobs = self.work.slots.jobs.values_mut();
-        jobs.filter(|job| job.lineage.task == task).for_each(|job| job.epoch = epoch);
-    }
-
     /// The running tasks that are past their deadline, and how long each has run.
     pub(in crate::node::work) fn overdue_runs(&self) -> impl Iterator<Item = (TaskId, Millis)> {
         let slots = &self.work.slots;
