@@ -206,6 +206,32 @@ fn results_that_a_peer_may_count_on_stay_even_over_a_restart() {
 }
 
 #[test]
+fn cache_takes_no_reserve_when_one_of_its_keepers_is_overdue() -> Outcome {
+    let large = "[[node]]\nname = 'large-{1..2}'\nrole = 'rover'\nstorage = '64 GB'\nslots = 1";
+    let keys = format!("storage = '1 GB'\nslots = 1\nproduces = '400 MB'\n{large}");
+    let mut world = Script::new().nodes("rover", 1, &keys).start();
+    let all @ [rover, maker, keeper] = world.ids(["rover-1", "large-1", "large-2"]);
+    let names = Vec::from_iter((0..15).map(|i| format!("map/{i}")));
+    world.connect(maker, keeper, FAST);
+    for name in &names {
+        world.put_now(maker, name, 40 * MB)?;
+    }
+    world.run_for(HOUR)?;
+    world.connect_all(&all, FAST);
+    world.command(rover, Command::Fetch(names.clone()))?;
+    world.run_for(24 * HOUR)?;
+    assert!(names.iter().all(|name| has(&world, rover, name)));
+    world.cut(keeper, rover);
+    world.cut(keeper, maker);
+    world.run_for(40 * HOUR)?;
+    world.cut(maker, rover);
+    let frames = (0..20).filter(|i| world.put_now(rover, &format!("raw/{i}"), 40 * MB).is_ok());
+    assert_eq!(frames.count(), 20, "cache has taken the reserve");
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn jammed_rovers_do_not_fill_a_lander_s_reserve() -> Outcome {
     let lander = "storage = \"400 MB\"\nslots = 1\nproduces = \"100 MB\"";
     let mut world = Script::new().rovers(2, "400 MB").nodes("lander", 1, lander).start();

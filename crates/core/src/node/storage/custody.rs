@@ -297,8 +297,13 @@ impl StorageMut<'_> {
             && self.wanted_names(manifest).next().is_none()
             // A start has yet to count what else is on its disk.
             && !(self.cx.has_recovered() && self.has_room_to_keep(manifest.id));
-        let is_called =
-            calls(&cell) && !is_passing && (!is_secure || self.has_room_to_keep(manifest.id));
+        // A keeper that is only overdue is no reason to fill the room for frames with what could go.
+        let suspects = &self.cx.suspects;
+        let makes_way = self.cx.spec().role == Role::Rover
+            && suspects.acknowledgments(&cell, me).or(suspects.across_cut(&cell, me)).is_some();
+        let is_called = calls(&cell)
+            && !is_passing
+            && (!is_secure && !makes_way || self.has_room_to_keep(manifest.id));
         if is_called || take_token && !cell.kept_by(me) && !drained_past {
             // Several landers may relieve a relay at once. If their tokens tied with the archive's, two
             // could push that out, and the pack would set out again. So they and the relay stay below it.

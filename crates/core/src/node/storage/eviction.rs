@@ -101,7 +101,9 @@ impl StorageMut<'_> {
 
     /// Makes what room it can for puts whose bytes have yet to come, if the file system needs that.
     pub fn clear_for_puts(&mut self, bytes: u64) {
-        if self.storage.file_system_margin(self.cx).is_some() {
+        if self.storage.file_system_margin(self.cx).is_some()
+            && self.make_room_for_raw(bytes).is_err()
+        {
             let most = self.storage.room_for_raw(self.cx, bytes);
             _ = self.evict_for(bytes.min(most), Tenant::Instrument);
         }

@@ -1,0 +1,29 @@
+# What can be had again makes way for a frame
+
+**The problem.** With repeats [made a week ahead](submitting-ahead.md#a-weeks-lead-for-repeats), seed 9202 of a standing storm refused 176 frames, against 131 at 0.6.0. Two rules that held work back had gained almost nothing there.
+
+**The trace.** Two rovers refuse them all, after five sols alone. The last refusal found this on their disks, in GB:
+
+| | Rover-16 | Rover-20 |
+| --- | --: | --: |
+| Its own raw data | 31.7 | 38.6 |
+| Second copies of its team's raw data, taken before it was alone | 30.9 | 24.2 |
+| Results that it had made alone | 0.83 | 0.85 |
+| Other results | 0.21 | 0.01 |
+
+So unsaved results took the room of 20 frames. The rest of the rise is chance: with two other seeds for the runtimes alone, 0.6.0 refuses 129 and 153, and the week's lead 166 and 154.
+
+**The rule.** A result that was never offered to a peer goes when nothing else makes room for a frame. No other node can have it, so promise 1 is not touched. Its task is claimed and run again, as after any loss of an unsaved result.
+
+| Option | Verdict |
+| --- | --- |
+| Hold work back in a long cut | Kept, for results that a team mate would save. Alone it is too late, since nobody knows in the first two days that the cut will last |
+| Delete any unsaved result | A peer may have stored it just before the link ended, and calls it saved |
+| Remember the offers in memory | A rover that is off each night would forget them |
+| **Store which packs were closed out of reach, and not offered since** | Chosen. A node that is in touch writes nothing, and an offer waits for the record |
+
+An old disk may list a pack that has since been offered. To delete that is no worse than the restore, which could have lost it too. One that is known to be saved stays.
+
+RESULTS
+
+**What is left.** Saved results, and second copies of raw data, can be deleted only under promises 1 and 2. So a rover that is left alone for five sols with its team's copies still refuses frames that it could have kept without them.
