@@ -22,7 +22,8 @@ So unsaved results took the room of 20 frames. The rest of the rise is chance: w
 | Remember the offers in memory | A rover that is off each night would forget them |
 | **Store which packs were closed out of reach, and not offered since** | Chosen. A node that is in touch writes nothing, and an offer waits for the record |
 
-An old disk may list a pack that has since been offered. To delete that is no worse than the restore, which could have lost it too. One that is known to be saved stays.
+A restored disk may list a pack that has since been offered, as a second model pointed out. So the offer is noted in `keys/sent`, which no restore reaches, and a start with a gap in that list keeps all its results.
+Only a snapshot that includes the keys undoes that. It is a loss, which could have taken the pack too.
 
 RESULTS
 

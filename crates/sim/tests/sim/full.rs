@@ -190,8 +190,15 @@ fn results_that_no_peer_was_offered_cost_no_frame_and_are_made_again() {
 
 /// The lander may have stored them, and the rover not have heard of that.
 #[test]
-fn results_that_a_peer_may_count_on_stay_even_over_a_restart() {
+fn results_that_a_peer_may_count_on_stay_even_over_a_restart_or_a_restore() {
+    stay_after(FaultKind::Crash { lasting: MINUTE });
+    stay_after(FaultKind::Rollback { lasting: MINUTE, age: 30 * MINUTE });
+}
+
+fn stay_after(fault: FaultKind) {
     let frames = frames_beside_results(|world, [rover, lander]| {
+        let kept = world.now();
+        world.keep_disk(rover);
         world.connect(rover, lander, FAST);
         assert!(
             world
@@ -199,7 +206,8 @@ fn results_that_a_peer_may_count_on_stay_even_over_a_restart() {
                 .unwrap()
         );
         world.cut(rover, lander);
-        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        world.run_until(kept + 30 * MINUTE).unwrap();
+        world.inject(rover, fault);
         world.run_for(HOUR).unwrap();
     });
     assert!(frames < 39, "{frames}");

@@ -157,7 +157,11 @@ impl NamesMut<'_> {
     /// Call once a start has its shelf and its book.
     pub fn find_missing(&mut self, began_empty: bool) {
         let [founded, filled] = [Sign::Founded, Sign::Filled].map(|it| it.of_node(self.cx.me));
-        if !self.names.sent.packs.contains(founded) && !self.names.sent.packs.contains(filled) {
+        let sent = &self.names.sent;
+        let has_list = sent.packs.contains(founded) || sent.packs.contains(filled);
+        let offers = (has_list && !sent.has_new_gap()).then_some(&sent.offers);
+        self.storage.check_unoffered(self.cx, offers);
+        if !has_list {
             self.fill_list();
             self.note_missing_before_list();
             let sent = &self.names.sent;

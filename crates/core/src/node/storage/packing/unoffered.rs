@@ -3,28 +3,41 @@
 //! No other node can have such a pack, so none calls it saved or votes for it. Its tasks can run again.
 
 use super::Stream;
-use crate::ids::PackId;
+use crate::ids::{NodeId, PackId, StartId};
 use crate::io::{Effect, Write};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::node::storage::Storage;
 use crate::node::storage::room::Tenant;
 use crate::record::Record;
+use crate::vault::PackSet;
+
+/// Says in the list of what was [sent](Record::Sent), which no restore reaches, that the pack was offered after all.
+fn mark_of_offer(PackId { start, seq }: PackId) -> PackId {
+    PackId { start: StartId { node: NodeId(u16::MAX), ..start }, seq }
+}
 
 impl Storage {
     pub fn load_unoffered(&mut self, packs: Vec<PackId>) {
         self.packing.unoffered.extend(packs);
     }
 
-    /// Call at the end of each step. Its messages wait for the record.
+    /// Call at a start, with the list of offers if that is whole.
+    pub fn check_unoffered(&mut self, cx: &mut Context, offers: Option<&PackSet>) {
+        let is_sure = |&pack: &PackId| offers.is_some_and(|it| !it.contains(mark_of_offer(pack)));
+        if !self.packing.unoffered.iter().all(is_sure) {
+            self.packing.unoffered.retain(is_sure);
+            self.save_unoffered(cx);
+        }
+    }
+
+    /// Call at the end of each step. Its messages wait for the records.
     pub fn note_offered_results(&mut self, cx: &mut Context) {
         let unoffered = &mut self.packing.unoffered;
-        let before = unoffered.len();
-        for pack in cx.step.effects.iter().take_while(|_| before > 0).flat_map(Effect::consigned) {
-            unoffered.remove(&pack);
-        }
-        if unoffered.len() < before {
-            self.save_unoffered(cx);
+        let effects = if unoffered.is_empty() { &[][..] } else { &cx.step.effects };
+        let offered = effects.iter().flat_map(Effect::consigned).filter(|it| unoffered.remove(it));
+        for pack in Vec::from_iter(offered) {
+            cx.write(Write::Put(Record::Sent(mark_of_offer(pack), 1)));
         }
     }
 
@@ -33,8 +46,8 @@ impl Storage {
         cx.write(Write::Put(Record::Unoffered(self.packing.unoffered.iter().copied().collect())));
     }
 
-    /// The latest first, since later results may be built on earlier ones. An old disk may list one that
-    /// has since been saved.
+    /// The latest first, since later results may be built on earlier ones. A snapshot of the whole machine
+    /// may list one that has since been saved.
     fn unoffered<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (PackId, u64)> {
         let open = self.packing.open.iter().filter(|it| matches!(it.0, Stream::Results { .. }));
         let packs = open.map(|it| it.1).chain(self.packing.unoffered.iter().rev()).copied();
