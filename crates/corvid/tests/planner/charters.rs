@@ -283,6 +283,9 @@ fn a_node_with_no_program_or_an_old_one_leaves_the_kind_to_others() {
     install("r2", "one");
     amend("'1'");
     fleet.until_logged("r3", "its program is not installed");
+    // The authority has no sample of it.
+    fleet.until_logged("r2", "run `corvid installed shout 1`");
+    fleet.0.run("r2", "installed shout 1").exits(0);
     assert_eq!(fleet.run_task("r1", "first", "shout", "r3"), ("one\n".into(), "r2".into()));
 
     fleet

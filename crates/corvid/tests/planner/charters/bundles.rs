@@ -311,7 +311,9 @@ fn a_stopped_run_that_keeps_checkpoints_gives_up_its_slots_before_its_program_is
     let fleet = Deployed::of(1, 1);
     let large = fleet.0.path("large");
     fs::File::create(&large).unwrap().set_len(500_000_000).unwrap();
-    let command = format!("['sh', '-c', 'touch began; sleep 999', {large:?}, '{{checkpoint}}']");
+    let command = format!(
+        "['sh', '-c', 'touch began; sleep 999', {large:?}, '{{checkpoint}}', '{{output}}']"
+    );
     let kinds = format!("[kind.long]\ncommand = {command}\n[kind.tell]\ncommand = ['echo', 'one']");
     fleet.init("desk", 1, &kinds);
     fleet.copy("desk/fleet.toml", "r1");
