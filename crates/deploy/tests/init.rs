@@ -145,7 +145,11 @@ fn programs_beside_the_fleet_file_go_into_each_folder() {
     let node = "node=[{name='a',role='rover',storage='1 GB',slots=1}]";
     let fleet = desk.file("fleet.toml", &format!("name='f'\nmax_drift_ppm=1\n{node}\n{kinds}"));
     let warnings = init(&fleet, &desk.dir(), &Request::default()).unwrap().warnings;
-    assert_eq!(warnings.iter().map(|text| &text[5..7]).collect::<Vec<_>>(), ["k1", "k2", "k3"]);
+    let kinds_warned =
+        |words| Vec::from_iter(warnings.iter().filter(|it| it.contains(words)).map(|it| &it[5..7]));
+    assert_eq!(kinds_warned("install it on each node"), ["k1", "k2"]);
+    assert_eq!(kinds_warned("has its own use"), ["k3"]);
+    assert_eq!((kinds_warned("corvid installed"), warnings.len()), (vec!["k1", "k2", "k3"], 6));
     let copy = fs::metadata(node_dir(&desk.dir(), "a").join("near.sh")).unwrap();
     assert_ne!(copy.permissions().mode() & 0o100, 0);
     let fleet = Setup::read(desk.settings("a")).unwrap().fleet;

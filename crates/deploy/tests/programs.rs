@@ -151,6 +151,8 @@ fn a_vouch_holds_by_whichever_path_the_nodes_folder_is_reached() {
     symlink(&home, &link).unwrap();
     node.write("out/nodes/a/table", "");
     node.sign_command(1, &["./job".into(), link.join("table")], &[]);
+    node.write("out/nodes/a/job", "1");
+    node.vouch(1);
     let mut new_path = home.clone();
     for (name, text, runs) in
         [("job", "1", true), ("job", "2", false), ("job", "1", true), ("table", "2", false)]
