@@ -23,7 +23,7 @@ The first form still lost a pack at some starts, since a start that had loaded o
 **A tester that is a model found two more faults.**
 
 - What had crossed stayed as cache, and cache takes a token whatever the room once a keeper is overdue. So a cut of two hours turned the whole reserve into second copies,
-  and the rover took none of ten frames. It now deletes a pack as soon as that has crossed. Other cache can still take a reserve in that way.
+  and the rover took none of ten frames. It now deletes a pack as soon as that has crossed. [Other cache did the same](../decisions/results-make-way-for-frames.md).
 - A rover that was wiped holds room for the copies that it lost. That closed the passage while one of those did not fit, though no repair can use the reserve.
 
 **What is left.** An item of over a twentieth of the middle rover's disk does not cross, and each further full rover in a row adds a `silence` for each pack.

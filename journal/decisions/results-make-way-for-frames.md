@@ -25,6 +25,19 @@ So unsaved results took the room of 20 frames. The rest of the rise is chance: w
 A restored disk may list a pack that has since been offered, as a second model pointed out. So the offer is noted in `keys/sent`, which no restore reaches, and a start with a gap in that list keeps all its results.
 Only a snapshot that includes the keys undoes that. It is a loss, which could have taken the pack too.
 
-RESULTS
+**Cache, too.** A rover's cached copy took a token as soon as one keeper was overdue, whatever the room, and could then not be deleted. It now takes one only outside the reserve, or once it could not be deleted anyway.
+The present keeper still looks for a node with room.
+
+Each cell has the frames refused and the tasks on time, in one simulated run with a clean audit. The later build also has other changes of the same day, such as third copies on landers.
+
+| Standing storm | Before | With both rules |
+| --- | --- | --- |
+| 9202, 20 rovers | 176, 13,751 | 107, 13,829 |
+| 9321, 10 rovers of 36 GB | 210, 1,252 | 198, 1,271 |
+| 9322 | 77, 1,129 | 71, 1,128 |
+| 9323 | 94, 1,251 | 80, 1,247 |
+| 9324 | 304, 1,007 | 286, 1,009 |
+
+In seed 9202, duplicates rose from 4.1% to 6.7% of the slot time. The two rules were not measured apart.
 
 **What is left.** Saved results, and second copies of raw data, can be deleted only under promises 1 and 2. So a rover that is left alone for five sols with its team's copies still refuses frames that it could have kept without them.
