@@ -234,6 +234,7 @@ impl TransportMut<'_> {
         let has_manifest = send_queue.has_manifest(pack);
         let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
         send_queue.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
+        self.transport.shipping.transfer_records.add_taker(pack, to);
         let mut holders = self.transport.shipping.transfer_records.holders(pack).into_vec();
         holders.retain(|&node| !cell.kept_by(node));
         let manifest = Brief::of(stored.manifest.clone());
@@ -264,6 +265,9 @@ impl TransportMut<'_> {
             .shipping
             .transfer_records
             .renew(|pack| outbound.contains(&pack) || incoming.contains_key(&pack));
+        let window = |to| Some(&self.transport.peers.get(&to)?.send_queue.window);
+        let is_on_its_way = |pack, to| window(to).is_some_and(|it| it.since(pack).is_some());
+        self.transport.shipping.transfer_records.retain_takers(is_on_its_way);
     }
 
     /// Whether any peer may be one that the pack should not miss.

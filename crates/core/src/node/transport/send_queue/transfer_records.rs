@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::ids::{NameKey, NodeId, PackId};
+use crate::ledger::runs::join_sorted;
 use crate::node::access::TransportMut;
 use crate::pack::{Item, Manifest};
 use crate::policy::Stake;
@@ -22,6 +23,8 @@ pub struct TransferRecords {
     holders: FxHashMap<PackId, Holders>,
     /// How many packs had holders when those that no longer travel were last forgotten.
     travelling: usize,
+    /// The peers to which each pack is on its way, in order. It may hold others too.
+    takers: FxHashMap<PackId, SmallVec<[NodeId; 2]>>,
     /// Worked out when first asked for, and again after each round of chores.
     results: RefCell<FxHashMap<PackId, Stakes>>,
     readers: RefCell<FxHashMap<PackId, Stakes>>,
@@ -43,6 +46,18 @@ impl TransferRecords {
 
     pub fn remove_holder(&mut self, pack: PackId, node: NodeId) {
         self.holders.entry(pack).and_modify(|holders| holders.retain(|holder| *holder != node));
+    }
+
+    pub fn takers(&self, pack: PackId) -> impl Iterator<Item = NodeId> + Clone {
+        self.takers.get(&pack).into_iter().flatten().copied()
+    }
+
+    pub fn add_taker(&mut self, pack: PackId, node: NodeId) {
+        join_sorted(self.takers.entry(pack).or_default(), &[node], |&it| it, |_, _| {});
+    }
+
+    pub fn retain_takers(&mut self, is_on_its_way: impl Fn(PackId, NodeId) -> bool) {
+        self.takers.retain(|&pack, takers| takers.iter().any(|&to| is_on_its_way(pack, to)));
     }
 
     pub fn forget_readers(&mut self, pack: PackId) {

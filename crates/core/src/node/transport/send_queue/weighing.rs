@@ -117,9 +117,9 @@ impl TransportMut<'_> {
             Some(since.saturating_add(self.transport.patience(to, bytes)))
                 .filter(|&end| self.cx.now < end)
         };
-        let takers = self.transport.peers.iter();
-        let takers =
-            takers.filter_map(|(&id, peer)| Some((id, peer.send_queue.window.since(pack)?)));
+        let takers = self.transport.shipping.transfer_records.takers(pack).filter_map(|id| {
+            Some((id, self.transport.peers.get(&id)?.send_queue.window.since(pack)?))
+        });
         let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
         let taken_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
         // The destination gets the pack anyway, so a second copy on any other peer would be a third.
