@@ -1,7 +1,7 @@
 //! The sending end of transfers: offering packs, consigning them, and hearing what became of them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::scans::Scans;
 use super::transfer_records::TransferRecords;
@@ -21,6 +21,11 @@ use crate::wire::{Brief, Holding, ManifestPiece, Message, Outcome};
 /// A sample of the packs that are passed over is this share of a lot of the backlog.
 const SAMPLE_SHARE: usize = 4;
 
+/// A node with more peers than this is a hub.
+const HUB_PEERS: usize = 12;
+/// A hub has this many rounds in a beat, in which it weighs changed packs for the peers of lower roles.
+const ROUNDS_A_BEAT: u64 = 4;
+
 /// What a node's send queues share.
 #[derive(Debug, Default)]
 pub struct Shipping {
@@ -29,6 +34,9 @@ pub struct Shipping {
     pub(super) scans: Scans,
     /// The packs to think again about before more are sent.
     changed: Vec<PackId>,
+    /// Those that wait for the next round, and when that is.
+    for_lower_roles: BTreeSet<PackId>,
+    next_round: Millis,
     renewed_at: Millis,
 }
 
@@ -89,6 +97,9 @@ impl TransportMut<'_> {
     }
 
     /// Tells each send queue of the changed packs that may concern its peer.
+    ///
+    /// A pack changes several times as it passes a hub, and soon concerns no rover. So it is weighed for
+    /// those only in rounds.
     fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
         let mut packs = newly_wanted;
         for &pack in &packs {
@@ -99,16 +110,31 @@ impl TransportMut<'_> {
         packs.sort_unstable();
         packs.dedup();
         let role = self.cx.spec().role;
-        for pack in packs {
+        for &pack in &packs {
             let is_pressing = self.is_pressing(pack);
             self.transport.shipping.scans.set_pressing(pack, is_pressing);
-            let concerns_all = is_pressing
-                || self.storage.custody().popular.contains(&pack)
-                || !self.names.requests().wanters(pack).is_empty();
-            for (&id, peer) in self.transport.receivers_mut() {
-                if concerns_all || self.cx.fleet.role(id) >= role {
-                    peer.send_queue.consider(pack);
-                }
+        }
+        let shipping = &mut self.transport.shipping;
+        shipping.for_lower_roles.extend(&packs);
+        let is_hub = self.transport.peers.len() > HUB_PEERS;
+        let mut for_all = BTreeSet::new();
+        if !shipping.for_lower_roles.is_empty() && (!is_hub || self.cx.is_due(shipping.next_round))
+        {
+            shipping.next_round = self.cx.now + self.cx.pace.tempo() / ROUNDS_A_BEAT;
+            for_all = std::mem::take(&mut shipping.for_lower_roles);
+            for_all.retain(|&pack| {
+                shipping.scans.is_pressing(pack)
+                    || self.storage.custody().popular.contains(&pack)
+                    || !self.names.requests().wanters(pack).is_empty()
+            });
+        }
+        if packs.is_empty() && for_all.is_empty() {
+            return;
+        }
+        let for_all = Vec::from_iter(for_all);
+        for (&id, peer) in self.transport.receivers_mut() {
+            for &pack in if self.cx.fleet.role(id) >= role { &packs } else { &for_all } {
+                peer.send_queue.consider(pack);
             }
         }
     }
