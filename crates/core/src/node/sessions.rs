@@ -168,8 +168,8 @@ impl Node {
     /// The tokens go first, so that the peer's next status counts all the work that it is told of.
     pub(super) fn hand_over(&mut self, to: NodeId) {
         if let Some(work) = self.work_mut().hand_over_earmarked(to) {
-            self.cx.push_soon();
             self.settle();
+            self.transport_mut().push_also_to(Some(to));
             self.cx.send(to, Message::Handed(work));
         }
     }

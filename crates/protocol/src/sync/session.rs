@@ -39,6 +39,8 @@ pub struct Session {
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
+    /// Where its share of the unsent changes begins, if pushes have left it out.
+    pub skipped_from: Option<usize>,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     withheld: Withheld,
@@ -81,6 +83,7 @@ impl Session {
             known: Known::default(),
             relist_from: None,
             heard: Vec::new(),
+            skipped_from: None,
             listed: 0,
             withheld: Withheld::default(),
             level: None,

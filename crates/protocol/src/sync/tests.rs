@@ -84,7 +84,7 @@ impl World {
 
     fn push(&mut self, node: u16) {
         self.act(node, |r, sent| r.sync.widen(&r.ledger, &mut |to, m| sent.push((to, m))));
-        self.act(node, |r, sent| r.sync.push(&r.ledger, &mut |to, m| sent.push((to, m))));
+        self.act(node, |r, sent| r.sync.push(&r.ledger, &[], &mut |to, m| sent.push((to, m))));
     }
 
     fn link(&mut self, a: u16, b: u16) {

@@ -5,6 +5,7 @@ mod forecasts;
 mod invariants;
 mod mail;
 mod peers;
+mod pushing;
 mod send_queue;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub struct Transport {
     passes: BTreeMap<NodeId, Peer>,
     contacts: Contacts,
     shipping: Shipping,
+    rest: pushing::Rest,
     way_onward: WayOnward,
 }
 

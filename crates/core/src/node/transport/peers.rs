@@ -299,21 +299,6 @@ impl TransportMut<'_> {
         }
     }
 
-    pub fn push_in_time(&mut self) {
-        self.cx.sync.widen(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
-        if self.cx.sync.has_unsent()
-            && self.cx.is_due(self.cx.pace.push.ready_at(self.work.is_busy()))
-        {
-            self.cx.pace.push.spend(self.cx.now);
-            self.push();
-        }
-    }
-
-    /// Sends the ledger's changes, all of which must have been reacted to.
-    pub fn push(&mut self) {
-        self.cx.sync.push(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
-    }
-
     /// Publishes this node's profile if it is `due`, or if it has met someone new.
     pub fn publish_profile(&mut self, due: bool) {
         let published = self.cx.ledger.profile(self.cx.me);
