@@ -83,8 +83,12 @@ impl World {
     }
 
     fn push(&mut self, node: u16) {
+        self.push_but(node, &[]);
+    }
+
+    fn push_but(&mut self, node: u16, skipped: &[NodeId]) {
         self.act(node, |r, sent| r.sync.widen(&r.ledger, &mut |to, m| sent.push((to, m))));
-        self.act(node, |r, sent| r.sync.push(&r.ledger, &[], &mut |to, m| sent.push((to, m))));
+        self.act(node, |r, sent| r.sync.push(&r.ledger, skipped, &mut |to, m| sent.push((to, m))));
     }
 
     fn link(&mut self, a: u16, b: u16) {
@@ -216,6 +220,7 @@ enum Step {
     Cut,
     Deliver(usize),
     Push,
+    PushToOthers,
     Restart,
     Fold,
 }
@@ -233,6 +238,7 @@ fn steps() -> impl Strategy<Value = Vec<(u16, u16, Step)>> {
         1 => Just(Step::Cut),
         12 => (1..6usize).prop_map(Step::Deliver),
         3 => Just(Step::Push),
+        2 => Just(Step::PushToOthers),
         1 => Just(Step::Restart),
         2 => Just(Step::Fold),
     ];
@@ -277,6 +283,7 @@ proptest! {
                 Step::Cut => world.cut(node, other),
                 Step::Deliver(count) => (0..count).for_each(|_| _ = world.deliver(node, other)),
                 Step::Push => world.push(node),
+                Step::PushToOthers => world.push_but(node, &[NodeId(other)]),
                 Step::Fold => world.change(node, |ledger| _ = ledger.fold(ledger.version())),
                 Step::Restart => world.restart(node, life as u16 + 1),
             }
@@ -298,6 +305,28 @@ proptest! {
         for node in 0..NODES {
             prop_assert_eq!(world.digests(node), reference.changed_since(0));
         }
+    }
+}
+
+#[test]
+fn a_skipped_peer_gets_what_it_missed_in_its_next_push_or_contact() {
+    for is_cut in [false, true] {
+        let mut world = World::new();
+        world.link(0, 1);
+        world.link(0, 2);
+        world.settle();
+        for batch in 0..2 {
+            world.scatter(0, batch..batch + 1);
+            world.push_but(0, &[NodeId(2)]);
+        }
+        while world.deliver(0, 1).or_else(|| world.deliver(0, 2)).is_some() {}
+        assert_eq!([1, 2].map(|node| world.digests(node).len()), [2, 0]);
+        if is_cut {
+            world.cut(0, 2);
+            world.link(0, 2);
+        }
+        world.settle();
+        assert_eq!(world.digests(2), world.digests(0));
     }
 }
 

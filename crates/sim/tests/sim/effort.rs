@@ -4,7 +4,7 @@ use std::error::Error;
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::SizeLimits;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_sim::{Options, Script, Simulation};
 
 use crate::hauling::has;
@@ -139,5 +139,57 @@ fn results_that_wait_on_landers_for_a_pass_do_not_spread_to_rovers() -> Outcome 
     }
     assert_eq!(results_on(&world, home), 20);
     audited(world);
+    Ok(())
+}
+
+const SPOKES: u64 = 20;
+
+/// Each rover is linked only to lander-2, and has `each` tasks for lander-1, which begin with a put there.
+fn star(each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Error>> {
+    let plan = format!(
+        "witnesses = ['lander-1', 'lander-2']\n[[tasks]]\nname = 'out/{{r}}/{{i}}'\nkind = 'work'\n\
+         each = {{ r = '1..{SPOKES}', i = '1..{each}' }}\ninputs = ['raw/go']\nnear = 'rover-{{r}}'\n{keys}"
+    );
+    let script = Script::new().rovers(SPOKES as u32, "64 GB").nodes(
+        "lander",
+        2,
+        "storage = '1 TB'\nslots = 0",
+    );
+    let mut world = script.submit("lander-1", &plan).start_exactly(Options::default());
+    let [home, hub] = world.ids(["lander-1", "lander-2"]);
+    for node in world.scenario().fleet.ids().filter(|&it| it != hub).collect::<Vec<_>>() {
+        world.connect(hub, node, AMPLE);
+    }
+    world.run_for(10 * SECOND)?;
+    world.put_now(home, "raw/go", 10)?;
+    Ok((world, [home, hub]))
+}
+
+fn has_last_results(world: &Simulation, node: NodeId, each: u64) -> bool {
+    (1..=SPOKES).all(|rover| has(world, node, &format!("out/{rover}/{each}")))
+}
+
+#[test]
+fn a_hub_does_not_weigh_each_passing_pack_for_each_rover() -> Outcome {
+    let (mut world, [home, hub]) =
+        star(10, "runtime = '30s'\noutput_size = '6 MB'\ndeadline = '1d'")?;
+    world.run_for(15 * MINUTE)?;
+    assert!(has_last_results(&world, home, 10));
+    let each = world.node(hub).unwrap().effort().weighed_packs / (10 * SPOKES);
+    eprintln!("FIG {each}");
+    assert!(each < SPOKES, "each pack was weighed {each} times");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn bystanders_get_a_flood_of_changes_in_batches() -> Outcome {
+    let (mut world, [home, _]) =
+        star(500, "runtime = '20ms'\noutput_size = '100 B'\ndeadline = '10m'")?;
+    world.run_for(20 * SECOND)?;
+    assert!(has_last_results(&world, home, 500));
+    let each = audited(world).metadata_by_kind["facts"] / (500 * SPOKES);
+    eprintln!("FIG {each}");
+    assert!(each < 100, "{each} bytes of facts for each task");
     Ok(())
 }
