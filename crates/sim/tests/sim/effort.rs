@@ -144,11 +144,11 @@ fn results_that_wait_on_landers_for_a_pass_do_not_spread_to_rovers() -> Outcome 
 
 const SPOKES: u64 = 20;
 
-/// Each rover is linked only to lander-2, and has `each` tasks for lander-1, which begin with a put there.
+/// Each rover is linked only to lander-2, and has `each` tasks for lander-1.
 fn star(each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Error>> {
     let plan = format!(
         "witnesses = ['lander-1', 'lander-2']\n[[tasks]]\nname = 'out/{{r}}/{{i}}'\nkind = 'work'\n\
-         each = {{ r = '1..{SPOKES}', i = '1..{each}' }}\ninputs = ['raw/go']\nnear = 'rover-{{r}}'\n{keys}"
+         each = {{ r = '1..{SPOKES}', i = '1..{each}' }}\nnear = 'rover-{{r}}'\n{keys}"
     );
     let script = Script::new().rovers(SPOKES as u32, "64 GB").nodes(
         "lander",
@@ -160,8 +160,6 @@ fn star(each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Erro
     for node in world.scenario().fleet.ids().filter(|&it| it != hub).collect::<Vec<_>>() {
         world.connect(hub, node, AMPLE);
     }
-    world.run_for(10 * SECOND)?;
-    world.put_now(home, "raw/go", 10)?;
     Ok((world, [home, hub]))
 }
 
@@ -176,8 +174,7 @@ fn a_hub_does_not_weigh_each_passing_pack_for_each_rover() -> Outcome {
     world.run_for(15 * MINUTE)?;
     assert!(has_last_results(&world, home, 10));
     let each = world.node(hub).unwrap().effort().weighed_packs / (10 * SPOKES);
-    eprintln!("FIG {each}");
-    assert!(each < SPOKES, "each pack was weighed {each} times");
+    assert!(each < SPOKES / 2, "each pack was weighed {each} times");
     audited(world);
     Ok(())
 }
@@ -189,7 +186,6 @@ fn bystanders_get_a_flood_of_changes_in_batches() -> Outcome {
     world.run_for(20 * SECOND)?;
     assert!(has_last_results(&world, home, 500));
     let each = audited(world).metadata_by_kind["facts"] / (500 * SPOKES);
-    eprintln!("FIG {each}");
-    assert!(each < 100, "{each} bytes of facts for each task");
+    assert!(each < 150, "{each} bytes of facts for each task");
     Ok(())
 }

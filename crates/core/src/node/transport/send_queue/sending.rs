@@ -122,12 +122,13 @@ impl TransportMut<'_> {
         {
             shipping.next_round = self.cx.now + self.cx.pace.tempo() / ROUNDS_A_BEAT;
             for_all = std::mem::take(&mut shipping.for_lower_roles);
-            for_all.retain(|&pack| {
-                shipping.scans.is_pressing(pack)
-                    || self.storage.custody().popular.contains(&pack)
-                    || !self.names.requests().wanters(pack).is_empty()
-            });
         }
+        for_all.retain(|&pack| {
+            // No change is told of a pack that has come to rest.
+            self.transport.shipping.scans.is_pressing(pack) && (!is_hub || self.is_pressing(pack))
+                || self.storage.custody().popular.contains(&pack)
+                || !self.names.requests().wanters(pack).is_empty()
+        });
         if packs.is_empty() && for_all.is_empty() {
             return;
         }
