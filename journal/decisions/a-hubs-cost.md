@@ -18,7 +18,7 @@ These are the first 11 hours of seed 71, with no rover destroyed.
 | Running totals of the arriving packs, and of each link's queue | 2.33 | 23.7 | 91,271 | no |
 | A pack lists the peers that it is on its way to | 1.59 | 17.2 | 91,271 | no |
 | With over 12 peers, changed packs are weighed for lower roles four times a beat | 0.73 | 11.2 | 91,771 | only on such a node |
-| A pack that has come to rest by then is left out | @W@ | @T@ | @N@ | the same |
+| A pack that has come to rest by then is left out | 0.73 | 10.8 | 91,775 | the same |
 
 - **Totals.** Each weighing rebuilt the node's load, which walked all arriving packs five times. `check_invariants` recounts them.
 - **Takers.** Each weighing of a pack for one peer asked every other peer's window about it, which was the square. The rows from this one on also had each window remember whether it is full. That was 3% of the profile before the rounds and under 1% after, so it was not kept.
@@ -28,9 +28,10 @@ These are the first 11 hours of seed 71, with no rover destroyed.
 
 | On time, seed 9402, which was not tuned on | Without rounds | With |
 | --- | --: | --: |
-| `orbiter-only`, of 200,010 | 189,818 | @O@ |
-@D@
-In that sol of `orbiter-only` the relay's worst minute fell from 2.78 s to @OW@. In the other regimes of `gen`, no node of that seed has over 8 peers at once, so rounds change nothing.
+| `orbiter-only`, of 200,010 | 189,818 | 189,828 |
+| `dense` with `--groups 40 --grain 5`, of 39,920 | 37,790 | 37,797 |
+
+In that sol of `orbiter-only` the relay's worst minute fell from 2.78 s to 0.92. In the other regimes of `gen`, no node of that seed has over 8 peers at once, so rounds change nothing.
 
 A rest that grows with the weighings would need no threshold. It was not tried: it would shift every node's timing, and a node with 7 peers has nothing to gain.
 

@@ -85,6 +85,26 @@ The second is data that is truly unreleased, and a planner may not have seen it.
 In profiles near sols 65 and 100, what had grown was judging releases (2% to 3 or 8%), weighing packs (6% to 10%), and an archive's repairs while it misses the other (12% in the second).
 The first and last follow the packs that are unreleased or held.
 
+## What grows in processor time
+
+This was looked at after the changes for short teams, and **nothing was fixed.** Sixty sols that lose the lander in the second were profiled with call trees, on a busy host. So were ten seconds in the last tenth of the processor time of a flight of 669 sols.
+In that flight the mean rejoin grew only from 6.7 to 9.6 kB, where it had tripled, and 1,353 frames were refused. Its CPU and heap by month were not measured.
+
+| Share of the simulation, % | First sixth of the 60 sols | Last sixth | Late in the flight |
+| --- | --: | --: | --: |
+| Tidying storage, mostly judging held packs | 2.2 | 7.6 | 5.0 |
+| Claims | 4.5 | 6.5 | 5.0 |
+| Lending urgency | 0.2 | 3.8 | 2.2 |
+| Filing and folding | 0.5 | 2.0 | 3.5 |
+| Seeking doubtful inputs | 2.1 | 2.8 | 4.4 |
+| Reviewing absences, with the lost home's filed plans | 2.2 | 1.9 | 4.5 |
+| Weighing and sending packs | 13.1 | 10.1 | 6.4 |
+| The simulator's measuring of disks, and its watch on promise 5 | | | 6.7 |
+
+The guess was that one search would stand out late in the year. None has 7%, and without all the rows but weighing the late sample would take only 31% less.
+From the code, the first three follow the plans that stay open, of which a team that is short of links leaves one each sol. Each also wakes those plans: decoding them again rose from 0.8 to 4.2%.
+I infer that the floor, which is the second month's cost, needs that work to be done or filed, and the frames that a release left out to be released. Quicker searches cannot reach it.
+
 ## 669 sols of 10 nodes
 
 `gen --regime year --rovers 5 --groups 1 --grain 10` has ample links, and was flown to its end, before the last four changes in [the profiles' table](../decisions/a-year-beside-the-dead.md#what-the-profiles-showed).
