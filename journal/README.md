@@ -17,6 +17,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A bound with slots and link volumes](decisions/roofline.md)
 - [A dialled link with delay and real loss](decisions/lossy-dialled-links.md)
 - [A hold is announced before anything that could overtake it](decisions/holds-are-announced.md)
+- [A hub's cost](decisions/a-hubs-cost.md)
 - [A large input is laid out once](decisions/kept-inputs.md)
 - [A lost page of the book is copied back](decisions/pages-are-copied-back.md)
 - [A model of the planners' last files and orders](decisions/a-model-of-the-planners-wishes.md)
@@ -44,6 +45,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Auditing real processes](decisions/real-process-audit.md)
 - [Authors and read-only credentials](decisions/two-teams-on-one-fleet.md)
 - [Bundles: a program with its dependencies](decisions/bundles.md)
+- [Bystanders hear of a flood in batches](decisions/bystanders.md)
 - [Changing the fleet while it is partitioned](decisions/changing-the-fleet.md)
 - [Checking the promises from outside](decisions/history-check.md)
 - [Choosing a plan's witnesses](decisions/choosing-witnesses.md)
