@@ -14,7 +14,7 @@ These are costs and gaps in the checks:
 
 - A revision with 200,000 deleted inputs holds the node's thread for [8 s](follower-waits-for-released-result.md#the-search-froze-the-node) in a test build.
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
-- With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. The profile is flat, and mostly of the exchange of state.
+- With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. About half is [the exchange of state](../decisions/bystanders.md#the-floor-and-what-is-left).
 - `tests/bugs/full-disk-cuts-accepted-output` once ended with an error of its own under load, and then passed. That was not traced.
 - Swarm seed 2301781005 was stopped after about ten CPU-minutes of a debug build, before its budget of events was spent. In its first four hours one lander takes 20,000 events and effects an hour. The rest was not traced.
 
