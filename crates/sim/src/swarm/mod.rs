@@ -7,6 +7,7 @@
 mod announcements;
 mod case;
 mod dead_ends;
+mod double_loss;
 mod fleet;
 mod pool;
 mod progress;
@@ -111,6 +112,7 @@ impl Case {
                 _ => {}
             }
         }
+        double_loss::strike(&mut world, &self.group)?;
         audited(world)
     }
 
