@@ -6,6 +6,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
+use corvid_sim::swarm::Case;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -294,4 +295,16 @@ fn a_rover_deletes_last_what_has_two_overdue_keepers() -> Outcome {
     let has = |name| world.disk(rover).has_item(name);
     assert_eq!([has("older"), has("newer")], [true, false]);
     Ok(())
+}
+
+#[test]
+fn the_swarm_fails_a_fleet_that_makes_no_third_copies() {
+    let is_caught = |seed| {
+        let mut case = Case::new(seed);
+        let fleet = case.files.iter_mut().find(|(name, _)| name == "fleet.toml");
+        fleet.expect("it has one").1.insert_str(0, "third_copies = false\n");
+        case.run().is_err_and(|failure| failure.to_string().ends_with("lacks a third copy"))
+    };
+    // Each has three roomy landers or archives.
+    assert!([12, 17, 18, 34, 41, 46].into_iter().any(is_caught));
 }
