@@ -54,6 +54,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Compiling a bundle's Python](decisions/compiling-bundles.md)
 - [Confirming an unsure run](decisions/confirming-unsure-runs.md)
 - [Copy tokens](decisions/copy-tokens.md)
+- [Data at rest gets a third copy, as cache](decisions/third-copies.md)
 - [Data that no task reads](decisions/data-that-no-task-reads.md)
 - [Driving the core without waiting for the disk](decisions/driver.md)
 - [Editions: a gather's result from what has come](decisions/editions.md)
