@@ -18,7 +18,8 @@ pub struct GoodLogs(Mutex<HashSet<(PlanId, String)>>);
 impl GoodLogs {
     /// It is no loss if that fails.
     pub async fn offer(&self, handle: &Handle, job: &Job, log: &str) {
-        if log.trim().is_empty() || !self.0.lock().insert((job.task.plan, job.kind.clone())) {
+        let is_of_no_use = job.is_check() || log.trim().is_empty();
+        if is_of_no_use || !self.0.lock().insert((job.task.plan, job.kind.clone())) {
             return;
         }
         let end = &log[log.ceil_char_boundary(log.len().saturating_sub(MOST_BYTES))..];

@@ -124,6 +124,17 @@ fn every_output_of_a_process_is_checked() -> Outcome {
 }
 
 #[test]
+fn a_stuck_bit_is_found_by_other_nodes() -> Outcome {
+    let fault = FaultKind::StuckBit { share: 0.5, lasting: 9 * SOL };
+    let mut world = with_fault(fault, 6000, ONE_OUTPUT);
+    await_verdict(&mut world, 2 * SOL)?;
+    world.run_until(3 * SOL)?;
+    assert_eq!(faulty(&world), [BAD]);
+    all_wrong_ones_are_flagged(world);
+    Ok(())
+}
+
+#[test]
 fn what_only_a_dead_node_could_check_is_flagged() -> Outcome {
     let plan = tasks("own", 200, "output_size = '1 kB'\nnodes = ['rover-1']\npriority = 9")
         + &tasks("t", 4000, ONE_OUTPUT);
@@ -226,5 +237,30 @@ fn a_kind_that_varies_is_named_and_blames_nobody() -> Outcome {
         assert!(report.on_time == 5000 && report.flagged < 5, "{varying:?}: {report}");
         assert!(report.slot_s < 5000.0 * 60.0 * 1.1, "{varying:?}: {report}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_check_gives_way_to_urgent_work_and_keeps_to_the_budget() -> Outcome {
+    let long = tasks("t", 50, "output_size = '1 kB'\ndeadline = '9 sol'").replace("'1m'", "'1h'");
+    let urgent = tasks("u", 1, "output_size = '1 kB'\npriority = 9\ndeadline = '10m'");
+    let lone = |keys| {
+        let rover =
+            Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}"));
+        rover.submit("rover-1", &long)
+    };
+    let submit = "[[submit]]\nat = '3010m'\nnode = 'rover-1'\nplan = 'u.toml'";
+    let mut world = lone("").with(submit).file("u.toml", &format!("name = 'u'\n{urgent}")).start();
+    let checks = |it: &Simulation| view(it, BAD).checks().get(&BAD).map_or(0, |it| it[0].agreed);
+    world.run_until(3015 * MINUTE)?;
+    assert_eq!(world.audit().runners("u/1"), [BAD]);
+    world.run_for(2 * HOUR)?;
+    assert_eq!(checks(&world), 1);
+
+    let mut world = lone("slot_hours = 10.5").start();
+    world.run_until(5 * SOL - MINUTE)?;
+    assert_eq!((world.audit().runners("t/50"), checks(&world)), (vec![BAD], 0));
+    world.run_for(2 * HOUR)?;
+    assert_eq!(checks(&world), 1);
     Ok(())
 }

@@ -14,6 +14,8 @@ use crate::time::{Millis, SOL};
 
 /// A node is faulty if luck explains its share of the differences less often than this.
 const LUCK: f64 = 1e-6;
+/// The same if one node alone contradicts it, since that may be the faulty one.
+const LONE_LUCK: f64 = 1e-9;
 /// What it made this long before its first known wrong run is in doubt too.
 pub const LOOK_BACK: Millis = SOL;
 /// Nothing more is learned from a node's checks once so many have differed.
@@ -305,13 +307,11 @@ impl<'a> Evidence<'a> {
                 about.map(|it| it.tally.earliest.unwrap_or(it.sheet.from)).fold(first, Ord::min);
         }
         let (since, wavers) = (first.saturating_sub(LOOK_BACK), wavered >= SEVERAL);
+        let luck = if accusers.len() > 1 { LUCK } else { LONE_LUCK };
         match self.ledger.trust(node) {
             trust if trust.ruling() == Ruling::Trusted => None,
             trust if let Some(known) = trust.verdict.fault => Some(Fault { wavers, ..known }),
-            // A lone accuser may be the faulty one.
-            _ if by_itself < LUCK || by_others < LUCK && accusers.len() > 1 => {
-                Some(Fault { found: now, since, wavers })
-            }
+            _ if by_itself < LUCK || by_others < luck => Some(Fault { found: now, since, wavers }),
             _ => None,
         }
     }

@@ -16,7 +16,7 @@ use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 const OWN_SHARE: u8 = 50;
 const VARYING_SHARE: u8 = 200;
 /// For one in so many of another node's results that come here, it checks one of that node's.
-const OTHERS_SHARE: u64 = 400;
+const OTHERS_SHARE: u64 = 600;
 /// How long a routine check waits for an idle slot, and one that another node's difference calls for.
 const ROUTINE_PATIENCE: Millis = 30 * MINUTE;
 pub(super) const HELPING_PATIENCE: Millis = 5 * MINUTE;
