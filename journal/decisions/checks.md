@@ -1,0 +1,57 @@
+# Finding a node that computes wrongly
+
+With one run for each task, a rover that spoiled a fifth of its runs had 888 wrong results accepted in a simulated sol, and
+none was flagged. `verify` on everything costs 22% of the tasks on time.
+
+## The choice
+
+A node makes stored results again, and throws the output away: 1 in 50 of its own runs, and one of another node's for each 600
+that arrive. It picks only results whose inputs it has, so a check needs no token, vote or transfer.
+
+- **A check that differs runs once more.** Two different runs mean that the checker *wavers*. Two equal ones *contradict* the
+  result. Only wavering counts against the checker, or a program that prints the date would get a node blamed after midnight.
+- **A difference opens a question.** The suspect checks until 200 agree or 24 differ, and its likes supply controls. Their older
+  agreements are thrown away, since a new plan's arguments may be what makes a kind vary.
+- **Likes** have the same processor, features and number of threads. A node with none is never blamed.
+- **The verdict** takes a chance of under 1 in a million by Fisher's test, or 1 in a billion on the word of one other node.
+  Any node may write it, so it needs neither the suspect nor its disk.
+- **Its results are then in doubt,** back to a sol before the earliest wrong one. Any node with the inputs clears or flags them.
+  After 12 hours a home flags the rest. The mark that clears a run says that it equals itself, which no rule of voting reads.
+- **It leaves its tasks to others** while it has word of them that is under an hour old, and until the deadline. What it does run is unsure.
+- **Trust returns** after 300 checks in a row that agree. A stuck node must agree with other nodes' results.
+
+## Results
+
+These are simulated sols at the brief's size, by `python3 -m bench.bad_rover`. Nothing was tuned on these seeds but the last change below.
+They were run with one check of another node for each 400 arrivals, and the stuck bit needed two accusers.
+
+| Fault | Seed | On time | Without checks or fault | Wrong, with dependents | Tasks flagged | Wrong and unflagged |
+| --- | --- | --: | --: | --: | --: | --: |
+| None | 9101 | 190,650 | 190,682 | 0 | 0 | 0 |
+| None | 9102 | 199,232 | 199,230 | 0 | 0 | 0 |
+| 3% of runs | 9101 | 190,643 | 190,682 | 134 | 74 | 0 |
+| 20% | 9102 | 199,229 | 199,230 | 208 | 163 | 0 |
+| 100% | 9101 | 190,642 | 190,682 | 665 | 663 | 0 |
+| Stuck bit in 20% of tasks | 9102 | 199,230 | 199,230 | 327 | 255 | 0 |
+
+## What else was tried
+
+| Option | What happened |
+| --- | --- |
+| 1 run in 50 is unsure | In a trial, sampled tasks of a varying kind never finished |
+| A plan in which landers repeat 2% | In a trial it cost 2% more payload, and needs an arbiter |
+| A node only checks, blames and looks back by itself | The trial left all 103 wrong results unflagged at 100%, since no two checks agreed. It cannot see a stuck bit, and ends with the node |
+| A stuck bit needs two accusers | With one lander, only that stores a rover's results, and the test had no verdict in two sols |
+| A kind differs by processor if two separate pairs of nodes disagree | With one lander all pairs share it, and the kind was never named. Now it is enough that one node bears out its likes and contradicts two others |
+| One check of another node for each 400 arrivals | Slot time rose by 1.1% on seed 9101, but by 3.2% on 9102, where checks took 71.5 hours. At 600 that should be 2.8%, which is worked out and not measured |
+| The audit counts checks as runs | They passed for duplicates, and could have passed for confirming runs. They have their own evidence and `check_slot_s` |
+
+## Limits
+
+These are argued, and not measured.
+
+- Detection counts runs. A node that makes a few results a sol takes weeks, and a stuck bit takes about 300 results over the share that it spoils.
+- A kind that varies only on one rover's data can get that rover blamed.
+- Faults on a quarter of like nodes, and at least two, look like a varying kind.
+- A varying kind cannot be checked, so a faulty node's results of it are all flagged.
+- A faulty node that is cut off for 12 hours after its verdict is known gets right results flagged too.
