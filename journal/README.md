@@ -63,6 +63,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Every wait on something outside the node has an end](decisions/waits-on-the-outside.md)
 - [Failure is voted on](decisions/failure-is-voted-on.md)
 - [Filing finished work, and flying the year](decisions/filing.md)
+- [Finding a node that computes wrongly](decisions/checks.md)
 - [Four excuses of the checks: two go, and two stay](decisions/excuses-that-stay.md)
 - [Gates: work and priority that depend on a finding](decisions/gates.md)
 - [Half-arrived packs give way to released data](decisions/half-arrived-packs.md)
