@@ -30,6 +30,9 @@ They were run with one check of another node for each 400 arrivals, and the stuc
 | None | 9101 | 190,650 | 190,682 | 0 | 0 | 0 |
 | None | 9102 | 199,232 | 199,230 | 0 | 0 | 0 |
 | 3% of runs | 9101 | 190,643 | 190,682 | 134 | 74 | 0 |
+| 3% | 9102 | 199,231 | 199,230 | 75 | 43 | 0 |
+| 3% from hour 12 | 9101 | 190,659 | 190,682 | 12 | 10 | 0 |
+| 20%, destroyed at hour 5 | 9101 | 189,279 | 190,682 | 211 | 255 | 0 |
 | 20% | 9102 | 199,229 | 199,230 | 208 | 163 | 0 |
 | 100% | 9101 | 190,642 | 190,682 | 665 | 663 | 0 |
 | Stuck bit in 20% of tasks | 9102 | 199,230 | 199,230 | 327 | 255 | 0 |
@@ -43,7 +46,7 @@ They were run with one check of another node for each 400 arrivals, and the stuc
 | A node only checks, blames and looks back by itself | The trial left all 103 wrong results unflagged at 100%, since no two checks agreed. It cannot see a stuck bit, and ends with the node |
 | A stuck bit needs two accusers | With one lander, only that stores a rover's results, and the test had no verdict in two sols |
 | A kind differs by processor if two separate pairs of nodes disagree | With one lander all pairs share it, and the kind was never named. Now it is enough that one node bears out its likes and contradicts two others |
-| One check of another node for each 400 arrivals | Slot time rose by 1.1% on seed 9101, but by 3.2% on 9102, where checks took 71.5 hours. At 600 that should be 2.8%, which is worked out and not measured |
+| One check of another node for each 400 arrivals | Slot time rose by 3.2% on seed 9102, where checks took 71.5 hours. An earlier build gave 1.1% on 9101, which is unexplained. At 600 that should be 2.8%, which is worked out and not measured |
 | The audit counts checks as runs | They passed for duplicates, and could have passed for confirming runs. They have their own evidence and `check_slot_s` |
 
 ## Limits
