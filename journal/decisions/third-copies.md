@@ -56,3 +56,5 @@ The simulator took 1 to 13% more processor time. In sixty sols of `year` with a 
 - Letters and relays carry neither third copies nor word of them. Two archives that meet no lander directly count all that they keep as bare, though a lander may still have it.
 - While a lander is overdue, the holder takes a token for every pack that it kept. That needs no payload, but leaves the kept data uneven until [levelling](../../crates/core/src/node/storage/levelling.rs) evens it out.
 - The swarm strikes only once a case has finished its work, since two losses may undo an acceptance. It destroys nodes and wipes none.
+- **A pack that a lander and a relay keep never drains to a second lander if the relay meets no other.** It gets no third copy, and `status` does not count it. Swarm seed 3002000003 found this, and a scripted test is expected to fail.
+  Untried: count a relay as the other keeper in `Thirds::note`. A lander that gets the copy should then take the relay's token.

@@ -308,3 +308,17 @@ fn the_swarm_fails_a_fleet_that_makes_no_third_copies() {
     // Each has three roomy landers or archives.
     assert!([12, 17, 18, 34, 41, 46].into_iter().any(is_caught));
 }
+
+#[test]
+#[should_panic(expected = "it stays on a lander and the relay")]
+fn known_issue_what_a_lander_and_its_own_relay_keep_comes_to_rest() {
+    let mut world = landers(3).nodes("relay", 1, "storage = '64 GB'").start();
+    let [first, relay] = world.ids(["lander-1", "relay-1"]);
+    world.connect(first, relay, FAST);
+    world.put_now(first, "raw", MB).unwrap();
+    world.run_for(HOUR).unwrap();
+    let all = world.ids(["lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
+    assert!(world.wait_for(SOL, has_three).unwrap(), "it stays on a lander and the relay");
+}
