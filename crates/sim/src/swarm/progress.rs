@@ -227,13 +227,15 @@ impl Group<'_> {
         if !self.is_saved(&name) {
             return stuck("has its inputs, but no saved result");
         }
+        // A flagged input excuses no second run that a member could still give.
+        let has_spare_host = hosts.iter().any(|host| !runners.contains(host));
         let waits = |node: &NodeId| {
             self.nodes.contains(node)
                 && !audit.was_delivered(&name, *node)
                 && !self
                     .world
                     .node(*node)
-                    .is_some_and(|it| holds_only_unconfirmed(it, &name, block.verify))
+                    .is_some_and(|it| holds_only_unconfirmed(it, &name, block.verify, has_spare_host))
         };
         if self.has(&name)
             && let Some(node) = plan.deliver(task).iter().copied().find(waits)
@@ -366,7 +368,7 @@ fn names<'a>(world: &'a Simulation, nodes: &[NodeId]) -> Vec<&'a str> {
 
 /// Whether the result has reached this node, and only the lack of an equal run keeps it from readers.
 /// It [must not](super::announcements) be announced then.
-fn holds_only_unconfirmed(node: &Node, name: &str, verify: bool) -> bool {
+fn holds_only_unconfirmed(node: &Node, name: &str, verify: bool, has_spare_host: bool) -> bool {
     let view = node.inspect(0);
     let live = Vec::from_iter(view.copies(name).into_iter().filter(|it| !it.refused));
     let is_unconfirmed = |copy: &Dataset| {
@@ -384,6 +386,7 @@ fn holds_only_unconfirmed(node: &Node, name: &str, verify: bool) -> bool {
     };
     match view.choose(name, None) {
         Ok(chosen) => is_unconfirmed(&chosen),
+        Err(Unreadable::BuiltOnFlagged) if has_spare_host => false,
         // Its runs differ, or those of an input do, and none of those here has an equal yet.
         Err(Unreadable::Ambiguous | Unreadable::BuiltOnFlagged) => {
             !live.is_empty() && live.iter().all(is_unconfirmed)

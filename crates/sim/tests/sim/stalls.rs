@@ -173,6 +173,15 @@ fn a_lone_result_on_a_disputed_input_is_not_announced() {
     assert!(matches!(read, Some(Unreadable::BuiltOnFlagged)), "{read:?}");
     assert!(!world.audit().was_delivered("b", addressee), "no second run has confirmed it");
     check_progress(&world, &group, false).unwrap();
+
+    // That holds only while the group has no host for the second run.
+    let [second] = world.ids(["rover-4"]);
+    let group = [home, sound, faulty, addressee, second];
+    let stuck = check_progress(&world, &group, false).unwrap_err();
+    assert!(stuck.starts_with("b was not delivered to rover-3"), "{stuck}");
+    world.connect(home, second, FAST);
+    world.run_for(48 * HOUR).unwrap();
+    check_progress(&world, &group, false).unwrap();
 }
 
 #[test]
