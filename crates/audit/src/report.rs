@@ -55,6 +55,9 @@ pub struct Report {
     pub first_violations: Vec<String>,
     pub undetected: u64,
     pub flagged_too_late: u64,
+    pub wrong_unflagged: u64,
+    pub found_faulty_s: BTreeMap<String, u64>,
+    pub varying_kinds: Vec<String>,
     pub answers_recomputed: u64,
     pub contacts_checked: u64,
     pub late_agreements: u64,
@@ -316,6 +319,9 @@ impl fmt::Display for Report {
                 f,
                 "faulty      {undetected} undetected when accepted, {flagged} of them flagged since"
             )?;
+        }
+        for (node, at) in &self.found_faulty_s {
+            writeln!(f, "faulty      {node} was found at hour {:.1}", *at as f64 / 3_600.0)?;
         }
         for month in &self.by_month {
             writeln!(f, "{month}")?;

@@ -40,6 +40,11 @@ impl Auditor {
             first_violations: self.findings.first.clone(),
             undetected: self.answers.undetected,
             flagged_too_late: self.answers.flagged_too_late,
+            wrong_unflagged: self.answers.undetected - self.answers.flagged_too_late,
+            found_faulty_s: (self.blame.blamed.iter())
+                .map(|(&node, at)| (self.fleet.node(node).name.clone(), at / 1_000))
+                .collect(),
+            varying_kinds: self.blame.varying.iter().cloned().collect(),
             answers_recomputed: self.answers.recomputed,
             contacts_checked: self.agreement.contacts,
             late_agreements: self.agreement.excused,

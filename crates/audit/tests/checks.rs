@@ -5,7 +5,7 @@ mod support;
 use corvid_audit::Report;
 use corvid_audit::evidence::{Evidence, Run};
 use corvid_audit::report::Violations;
-use corvid_core::ids::{Hash, RunId};
+use corvid_core::ids::{Hash, NodeId, RunId};
 use corvid_core::io::Notice;
 use corvid_core::pack::{Origin, SharedManifest};
 use corvid_core::time::MINUTE;
@@ -139,6 +139,17 @@ fn wrong_bytes_are_excused_only_by_a_fault_on_the_node_that_made_them() {
     };
     assert_eq!(with_fault_on(1), (1, CLEAN));
     assert_eq!(with_fault_on(2), (0, Violations { wrong_answer: 1, ..CLEAN }));
+}
+
+#[test]
+fn a_node_may_be_found_faulty_only_after_a_fault_of_its_own() {
+    let fault = |node| (0, node, Evidence::WrongResults { lasting: MINUTE });
+    let blame = || told(0, 0, Notice::Faulty(NodeId(1)));
+    let report = audit([fault(1), blame()]);
+    assert_eq!((report.violations, report.found_faulty_s), (CLEAN, [("rover-2".into(), 0)].into()));
+    for entries in [[fault(0), blame()], [blame(), fault(1)]] {
+        assert_eq!(audit(entries).violations, Violations { wrong_answer: 1, ..CLEAN });
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 pub mod accepted;
 pub mod agreement;
 pub mod answers;
+pub mod blame;
 pub mod derived;
 pub mod holds;
 pub mod lease;

@@ -1,5 +1,6 @@
 //! One seed's scenario, as the files that a user would write.
 
+mod bad_nodes;
 mod devices;
 mod gates;
 mod needs;
@@ -68,6 +69,8 @@ pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
 pub const FIRST_COUNTED_SEED: u64 = 2_005_000_000;
 /// Wide seeds that have the ten-millions digit of this one also have devices.
 pub const FIRST_DEVICE_SEED: u64 = 2_030_000_000;
+/// Those that have this one's also have nodes that compute wrongly, and a kind whose bytes vary.
+const FIRST_BAD_NODE_SEED: u64 = 2_040_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -120,6 +123,7 @@ pub(super) struct Twists {
     pub relays: bool,
     pub default_scrub: bool,
     pub counted_seals: bool,
+    pub bad_nodes: bool,
 }
 
 impl Twists {
@@ -145,6 +149,7 @@ impl Twists {
             relays: seed >= FIRST_RELAYED_SEED,
             default_scrub: seed % 1_000_000 >= DEFAULT_SCRUB_FROM,
             counted_seals: seed / 1_000_000 % 10 == FIRST_COUNTED_SEED / 1_000_000 % 10,
+            bad_nodes: is_of_family(seed, FIRST_BAD_NODE_SEED),
         }
     }
 }
@@ -287,6 +292,9 @@ impl Case {
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
             needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
         }
+        if twists.bad_nodes {
+            bad_nodes::add(dice, &mut files, &roster, [now, duration]);
+        }
         if is_of_family(seed, FIRST_DEVICE_SEED) {
             devices::add(dice, &mut files, &roster);
         }
@@ -329,6 +337,9 @@ impl Case {
             let (unsure, cut) = (dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]), dice.pick(&[0.0, 0.2]));
             for name in roster.names.iter().filter(|_| dice.chance(unsure)) {
                 case.options.unsure.insert(name.clone(), cut);
+            }
+            if twists.bad_nodes {
+                bad_nodes::vary(dice, &roster, &mut case.options);
             }
             if REACTING_SEEDS.contains(&seed) {
                 case.reactions = reactions::draw(dice, &scenario, spans.iter().map(|it| &it.0));

@@ -232,10 +232,9 @@ impl Group<'_> {
         let waits = |node: &NodeId| {
             self.nodes.contains(node)
                 && !audit.was_delivered(&name, *node)
-                && !self
-                    .world
-                    .node(*node)
-                    .is_some_and(|it| holds_only_unconfirmed(it, &name, block.verify, has_spare_host))
+                && !self.world.node(*node).is_some_and(|it| {
+                    holds_only_unconfirmed(it, &name, block.verify, has_spare_host)
+                })
         };
         if self.has(&name)
             && let Some(node) = plan.deliver(task).iter().copied().find(waits)
@@ -265,6 +264,10 @@ impl Group<'_> {
                 && home.and_then(|home| self.world.node(home)).is_some_and(is_accepted);
         if may_be_accepted && !is_final {
             return stuck("is saved, but not accepted and readable at its home");
+        }
+        let home = home.filter(|it| self.has_quorum && self.nodes.contains(it));
+        if home.and_then(|it| self.world.node(it)).is_some_and(|it| it.inspect(0).is_in_doubt(id)) {
+            return stuck("stays in doubt at its home");
         }
         Ok(())
     }

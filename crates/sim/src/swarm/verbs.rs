@@ -36,7 +36,7 @@ verbs! {
     Withdraw => Command::Order { order: Order::Withdraw { .. }, .. },
     OrderInParts => Command::BeginOrder { .. } | Command::EndOrder,
     OrderRepeats => Command::OrderRepeats { .. },
-    Throttle => Command::Throttle { .. } | Command::Rule { .. },
+    Throttle => Command::Throttle { .. },
     Release => Command::Release { .. },
     Seal => Command::Seal(_),
     SealCounted => Command::SealCounted { .. },
@@ -44,4 +44,5 @@ verbs! {
     Spread => Command::Spread(..),
     Retire => Command::Retire(_) | Command::RetireDestroyed(_),
     TakeOver => Command::TakeOver(_),
+    Rule => Command::Rule { .. },
 }

@@ -10,6 +10,7 @@ use corvid_core::fleet::Forecast;
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::ledger::decrees::FileKind;
+use corvid_core::ledger::trust::Ruling;
 use corvid_core::pack::Blob;
 use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
@@ -38,6 +39,7 @@ pub fn draw(
     let share = dice.pick(&[0.3, 0.6, 0.9]);
     let is_drawn = |&verb: &Verb| match verb {
         Verb::SealCounted => twists.counted_seals,
+        Verb::Rule => twists.bad_nodes && dice.chance(share),
         _ => dice.chance(share),
     };
     let mut verbs = Vec::from_iter(Verb::ALL.iter().copied().filter(is_drawn));
@@ -230,6 +232,10 @@ impl Planners<'_> {
                 }
             }
             Verb::TakeOver => Command::TakeOver(plan),
+            Verb::Rule => Command::Rule {
+                node: self.node(),
+                ruling: self.dice.pick(&[Ruling::Judged, Ruling::Trusted, Ruling::Distrusted]),
+            },
         };
         assert_eq!(Verb::of(&command), verb);
         self.push(at, node, command, submission);

@@ -1,0 +1,11 @@
+# A sole host with a stuck bit settles its own mismatch
+
+**Found by** the swarm, in a case with a stuck bit on the only node that a plan allows, whose runs were also unsure.
+
+**What happens.** The first run is cut, and the next two give the same wrong bytes. A sole host may outvote an unsure run of its own, so
+those are accepted. The task stays flagged, but the audit excuses no node that accepts a wrong result of a task that it has flagged.
+
+**Why it is open.** No other node may run the task, so nothing can tell those bytes from right ones. Refusing them would fail every task of a sole host after one
+disturbed run. The audit's rule was left as it is, so such a seed fails.
+
+**Test.** `known_issue_a_sole_host_with_a_stuck_bit_settles_no_mismatch_of_its_own` in crates/sim/tests/sim/stalls.rs.
