@@ -1,5 +1,6 @@
 //! Running the node's jobs: inputs from the store to the runner, and outputs back.
 
+mod differences;
 mod guarding;
 mod logs;
 mod outputs;
@@ -378,6 +379,9 @@ async fn run(
 }
 
 async fn finished(handle: &Handle, job: &Job, mut output: Output) -> Result<Event, JobError> {
+    if job.is_check() {
+        output = differences::tell(handle, job, output).await?;
+    }
     let (unsure, checkpoint) = (output.doubt.is_some(), output.checkpoint.take());
     if let Some(doubt) = output.doubt {
         tracing::debug!(task = job.name, %doubt, "a run is unsure");

@@ -85,13 +85,14 @@ fn a_node_that_computes_wrongly_is_named_with_its_results_in_doubt() {
 
     basin.run("r1", "trust r4 --always").exits(0);
     basin.until("r1", "status", |ran| !ran.mentions("in doubt") && !ran.mentions("r4 "));
+    nodes.says("differed, as in t/4/").says("where the output differs at byte");
 }
 
 #[test]
 fn a_kind_whose_bytes_vary_is_named_with_the_file_that_differs() {
     let basin = fleet_that_runs("mkdir -p $0/d; echo 1 > $0/a; echo 1 > $0/d/a; date +%N > $0/d/b");
     submit_shares(&basin, "outputs = { a = { size = '1 kB' }, d = { size = '9 kB' } }");
-    basin.until("r1", "kinds", |ran| ran.mentions("kind calc differ between runs"));
+    let kinds = basin.until("r1", "kinds", |ran| ran.mentions("kind calc differ between runs"));
     for words in ["nodes", "status", "status p", "why t/1/1/d"] {
         let ran = basin.run("r1", words).says("the bytes of kind calc differ between runs");
         assert!(!ran.mentions("wrongly"), "{}", ran.out);
@@ -99,6 +100,7 @@ fn a_kind_whose_bytes_vary_is_named_with_the_file_that_differs() {
     assert!(metrics(&basin).contains("corvid_kind_varies{kind=\"calc\"} 1\n"));
     basin.submit("r1", "q", &[("other", "nap", "")]).exits(0);
     assert!(!basin.run("r1", "status q").exits(0).mentions("differ"));
+    kinds.says("/d, where b differs at byte");
 }
 
 #[test]
