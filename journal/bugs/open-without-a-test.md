@@ -2,6 +2,7 @@
 
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
+- **[A sole host with a stuck bit](sole-host-with-a-stuck-bit.md)** can have wrong bytes accepted for a flagged task.
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
@@ -12,6 +13,8 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 These are costs and gaps in the checks:
 
+- The swarm plays the core, and so exercises nothing that only the daemon or the store does: kept inputs, the hash of a program after each run, spare stores, and the opening of a device's files.
+- Swarm seeds 2040000003, 2040000049, 2040000065 and 2040000066 took over three minutes each on an overloaded machine. The last three were stopped, and none was traced.
 - A revision with 200,000 deleted inputs holds the node's thread for [8 s](follower-waits-for-released-result.md#the-search-froze-the-node) in a test build.
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. About half is [the exchange of state](../decisions/bystanders.md#the-floor-and-what-is-left).

@@ -8,4 +8,4 @@ those are accepted. The task stays flagged, but the audit excuses no node that a
 **Why it is open.** No other node may run the task, so nothing can tell those bytes from right ones. Refusing them would fail every task of a sole host after one
 disturbed run. The audit's rule was left as it is, so such a seed fails.
 
-**Test.** `known_issue_a_sole_host_with_a_stuck_bit_settles_no_mismatch_of_its_own` in crates/sim/tests/sim/stalls.rs.
+**No test.** Seed 2040001026 showed it before the swarm also drew operators' rulings. Two scripted attempts with three rovers did not, probably since another node flagged the task than accepted it.

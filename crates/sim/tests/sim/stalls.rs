@@ -432,18 +432,3 @@ fn no_fault_in_a_passage_loses_raw_data_or_keeps_it_unsaved() -> Outcome {
     }
     Ok(())
 }
-
-#[test]
-#[should_panic(expected = "wrong_answer")]
-fn known_issue_a_sole_host_with_a_stuck_bit_settles_no_mismatch_of_its_own() {
-    let tasks = "[[tasks]]\nname = 't/{1..20}'\nkind = 'work'\nnodes = ['rover-1']\n\
-                 runtime = '1m'\noutput_size = '1 kB'\ndeadline = '9h'";
-    let options = Options { unsure: [("rover-1".into(), 0.3)].into(), ..Options::default() };
-    let mut world = Script::new().rovers(3, "64 GB").submit("rover-1", tasks).start_with(options);
-    let all @ [stuck, ..] = world.ids(["rover-1", "rover-2", "rover-3"]);
-    world.inject(stuck, FaultKind::StuckBit { share: 1.0, lasting: 100 * HOUR });
-    world.connect_all(&all, FAST);
-    world.run_for(9 * HOUR).unwrap();
-    let report = world.stop();
-    assert!(report.is_clean(), "{report}");
-}
