@@ -108,6 +108,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Saying which tasks, names and hours a planner means](decisions/planners-selections.md)
 - [Scheduling by prices](decisions/prices.md)
 - [Several outputs: each is an ordinary task](decisions/several-outputs.md)
+- [Showing a faulty node, and ordering by it](decisions/showing-a-faulty-node.md)
 - [Sleep and energy](decisions/sleep-and-energy.md)
 - [Slips that leave a plan valid](decisions/slips-in-plans.md)
 - [Split votes on two plans of one file wait for the witnesses](decisions/rivals-wait-for-witnesses.md)
@@ -499,6 +500,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A small `/dev/shm` was taken for a full disk](bugs/small-shm-taken-for-full-disk.md)
 - [A small fleet that grew could make two plans of one file](bugs/growing-fleet-splits-plan.md)
 - [A small node stands idle between tasks](bugs/small-node-idles-between-tasks.md)
+- [A sole host with a stuck bit settles its own mismatch](bugs/sole-host-with-a-stuck-bit.md)
 - [A sound task read `failed`, and then finished](bugs/lost-task-reads-failed-and-then-finishes.md)
 - [A spare route that carries nothing blocks a fetch](bugs/dead-letter-route-blocks-fetch.md)
 - [A sparse copy left the reserve holding no room](bugs/sparse-restore-hollows-reserve.md)
