@@ -24,7 +24,7 @@ impl Summary<'_> {
             running: self.work.slots().running(),
             committed: self.work.committed_work(self.cx),
             lanes: self.work.agenda().lanes().collect(),
-            undrained_bytes: self.storage.custody().undrained_bytes,
+            undrained_bytes: self.storage.undrained_bytes(self.cx),
             room_bytes: room_bytes.max(least),
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult).max(least),
             figures: Figures::default()

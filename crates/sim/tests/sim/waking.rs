@@ -123,3 +123,48 @@ fn a_plan_that_reads_every_stowed_item_wakes_none_when_it_comes_or_at_a_start() 
     audited(world);
     Ok(())
 }
+
+/// A rover that has met nobody, with four times the items that it keeps in memory.
+fn overflowing() -> Result<Simulation, Box<dyn Error>> {
+    let mut world = Script::new().rovers(2, "64 GB").landers(2).start();
+    let [rover] = world.ids(["rover-1"]);
+    for thousand in 0..2 * ITEMS / 1000 {
+        (0..1000).try_for_each(|i| world.put_now(rover, &format!("raw/{thousand}/{i}"), 20_000))?;
+        world.run_for(10 * SECOND)?;
+        assert!(look(&world, rover).items_in_memory() < 75_000);
+    }
+    assert_eq!(stored(&world, rover), 2 * ITEMS);
+    Ok(world)
+}
+
+/// Runs on, and gives the most items that any of these nodes had in memory meanwhile.
+fn peak(world: &mut Simulation, nodes: &[NodeId], span: Millis) -> Result<usize, Box<dyn Error>> {
+    let mut peak = 0;
+    for _ in 0..span / (2 * SECOND) {
+        world.run_for(2 * SECOND)?;
+        let up = nodes.iter().filter_map(|&node| world.node(node));
+        peak = up.map(|node| node.inspect(0).items_in_memory()).fold(peak, usize::max);
+    }
+    Ok(peak)
+}
+
+#[test]
+fn a_rovers_small_items_are_saved_and_drained_with_a_part_in_memory_at_a_time() -> Outcome {
+    let mut world = overflowing()?;
+    let [rover, mate, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    let unsaved = |world: &Simulation| look(world, rover).catalog().unsaved().0;
+    assert_eq!(unsaved(&world), 2 * ITEMS as u64);
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    assert!(peak(&mut world, &[rover], 10 * MINUTE)? < 75_000);
+
+    world.connect(rover, mate, FAST);
+    assert!(peak(&mut world, &[rover, mate], 30 * MINUTE)? < 100_000);
+    assert_eq!((unsaved(&world), stored(&world, mate)), (0, 2 * ITEMS));
+
+    world.connect_all(&[rover, mate, near, far], FAST);
+    assert!(peak(&mut world, &[rover, mate], 30 * MINUTE)? < 150_000);
+    assert_eq!([near, far].map(|node| stored(&world, node)), [2 * ITEMS; 2]);
+    assert!(stored(&world, rover).max(stored(&world, mate)) <= 30_000);
+    audited(world);
+    Ok(())
+}

@@ -19,7 +19,6 @@ use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
-use crate::node::storage::Stored;
 use crate::time::{HOUR, Millis, SECOND};
 
 /// A stem is a whole name, or ends with one of these, or is empty.
@@ -158,19 +157,22 @@ impl NamesMut<'_> {
         if !cx.fleet.ids().any(is_other_stop) {
             return;
         }
-        let may_rest_apart = |stored: &&Stored| {
-            let Some(cell) = cx.ledger.pack(stored.manifest.id) else { return is_stop };
+        let may_rest_apart = |&(pack, waited): &(PackId, Millis)| {
+            let Some(cell) = cx.ledger.pack(pack) else { return is_stop };
             let mut live = cell.keepers().filter(|&it| it == me || !cx.suspects.is_silent(it));
             if is_stop {
                 return cx.fleet.nodes.len() > FEW_KEEPERS || live.count() < 2;
             }
             // On a rover, only what has outlasted any ordinary cut and is on no live lander.
-            stored.waited(cx.now) > cx.fleet.silence
-                && live.all(|it| cx.fleet.role(it) == Role::Rover)
+            waited > cx.fleet.silence && live.all(|it| cx.fleet.role(it) == Role::Rover)
         };
-        let undrained = self.storage.shelf().packs().filter(|it| it.undrained);
-        for stored in undrained.filter(may_rest_apart) {
-            let pack = stored.manifest.id;
+        let shelf = self.storage.shelf();
+        let in_memory =
+            shelf.packs().filter(|it| it.undrained).map(|it| (it.manifest.id, it.waited(cx.now)));
+        // A rover stows only what it keeps, and counts the wait for that from its start.
+        let stowed =
+            shelf.stowed.inventory.packs.iter().take_while(|_| cx.spec().role == Role::Rover);
+        for (pack, _) in in_memory.chain(stowed.map(|pack| (pack, cx.now))).filter(may_rest_apart) {
             self.names.stems.undrained.insert(pack, earlier.contains_key(&pack));
             if earlier.get(&pack) == Some(&false) {
                 self.names.rolls.review(pack);

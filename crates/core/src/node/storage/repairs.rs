@@ -4,6 +4,7 @@
 //! one for which no peer has a use goes to the back of the line, so that it cannot starve the rest.
 
 mod losses;
+mod overflow;
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,7 @@ pub struct Repairs {
     /// Since when that has been so, and when the next look is then due.
     idle: Option<(Millis, Millis)>,
     pub(super) losses: Losses,
+    overflow: overflow::Overflow,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,9 @@ impl Repairs {
 impl StorageMut<'_> {
     pub fn repair_in_time(&mut self) {
         self.allow_for_lost_disk();
+        if self.cx.spec().role == Role::Rover {
+            self.stow_overflow();
+        }
         if self.storage.repairs.waiting.is_empty() {
             self.storage.repairs.idle = None;
             return;
@@ -94,10 +99,8 @@ impl StorageMut<'_> {
         self.storage.repairs.next_turn = self.cx.now + if room == 0 { FULL_GAP } else { TURN_GAP };
         while room > 0
             && self.storage.repairs.awake.len() < MOST_AWAKE
-            && let Some(pack) = self.storage.repairs.waiting.take_from(self.storage.repairs.next)
+            && let Some(pack) = self.next_in_line()
         {
-            self.storage.repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
-            self.storage.repairs.endangered.remove(pack);
             self.review_pack(pack, false);
             let items =
                 self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
@@ -109,6 +112,17 @@ impl StorageMut<'_> {
         if !self.storage.repairs.waiting.is_empty() {
             self.cx.wake_at(self.storage.repairs.next_turn);
         }
+    }
+
+    fn next_in_line(&mut self) -> Option<PackId> {
+        let is_rover = self.cx.spec().role == Role::Rover;
+        is_rover.then(|| self.next_endangered()).flatten().or_else(|| {
+            let repairs = &mut self.storage.repairs;
+            let pack = repairs.waiting.take_from(repairs.next)?;
+            repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
+            repairs.endangered.remove(pack);
+            Some(pack)
+        })
     }
 
     fn is_endangered_pack_waiting(&mut self) -> bool {
@@ -135,6 +149,12 @@ impl StorageMut<'_> {
             std::mem::take(&mut self.storage.repairs.awake)
         {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
+            let is_rover = self.cx.spec().role == Role::Rover;
+            if is_rover && !stored.undrained {
+                // It is cache now.
+                is_idle = false;
+                continue;
+            }
             let at_rest = self
                 .cx
                 .ledger
@@ -148,7 +168,10 @@ impl StorageMut<'_> {
                 || !at_rest && !passed_over
             {
                 self.storage.repairs.awake.insert(pack, entry);
-            } else if self.is_done_with(stored) && self.storage.shelf.stowed.vault.has(pack) {
+            } else if self.is_done_with(stored)
+                && (!is_rover || self.may_overflow(stored))
+                && self.storage.shelf.stowed.vault.has(pack)
+            {
                 self.stow(pack);
             }
         }

@@ -4,6 +4,7 @@ use super::Storage;
 use super::room::Tenant;
 use crate::fleet::Role;
 use crate::io::Write;
+use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::policy::is_short_runway;
 use crate::record::{Record, RecordKey, Trend};
@@ -143,21 +144,27 @@ impl StorageMut<'_> {
     fn backlog(&self) -> Backlog {
         let (cx, mut backlog) = (&*self.cx, Backlog::default());
         let shelf = &self.storage.shelf;
+        let is_backlog = |cell: &PackCell| {
+            cell.kept_by(cx.me) && cell.keepers().all(|it| cx.fleet.role(it) == Role::Rover)
+        };
+        let mut add = |pack, cell: &PackCell, bytes: u64| {
+            let other_half = if cell.saved() { bytes / 2 } else { 0 };
+            backlog.packs.insert(pack);
+            backlog.bytes += bytes - other_half;
+            backlog.other_halves += other_half;
+        };
         // Nearly all of a shelf is cache, which the ledger tells apart a run at a time.
         for series in shelf.series() {
             let Some(runs) = cx.ledger.series(series) else { continue };
-            for (seqs, cell) in runs.within(series.packs()) {
-                if !cell.kept_by(cx.me) || cell.keepers().any(|it| cx.fleet.role(it) > Role::Rover)
-                {
-                    continue;
-                }
+            for (seqs, cell) in runs.within(series.packs()).filter(|(_, cell)| is_backlog(cell)) {
                 for pack in shelf.packs_of(series.start, seqs) {
-                    let bytes = shelf.in_memory(pack).map_or(0, |stored| stored.usage.bytes);
-                    let other_half = if cell.saved() { bytes / 2 } else { 0 };
-                    backlog.packs.insert(pack);
-                    backlog.bytes += bytes - other_half;
-                    backlog.other_halves += other_half;
+                    add(pack, cell, shelf.in_memory(pack).map_or(0, |stored| stored.usage.bytes));
                 }
+            }
+        }
+        for pack in shelf.stowed.inventory.packs.iter() {
+            if let Some(cell) = cx.ledger.pack(pack).filter(|cell| is_backlog(cell)) {
+                add(pack, cell, cx.full_size(shelf.stowed.vault.size(pack).unwrap_or(0)));
             }
         }
         backlog

@@ -1,0 +1,149 @@
+//! Keeping a rover's memory level when it holds millions of small items that have yet to leave it.
+//!
+//! It stows the raw data that it must keep, beyond what fits in memory. Those packs are not at rest, so
+//! they take turns in memory as a lander's do for a repair. One that may be deleted is woken for good.
+
+use std::mem::take;
+
+use super::super::Storage;
+use super::super::shelf::Stored;
+use super::super::stowing::TURN_GAP;
+use crate::fleet::Role;
+use crate::ids::PackId;
+use crate::io::Write;
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+use crate::time::{Millis, SECOND};
+
+/// A pack that has been read stays in memory for this long, since its neighbours' tasks may follow.
+const IN_USE: Millis = 30 * SECOND;
+
+#[derive(Debug, Default)]
+pub struct Overflow {
+    /// The packs that the driver has been asked to index.
+    indexing: Vec<PackId>,
+    next_search: Millis,
+    /// The last search was to leave this many items in memory, or had more to do if it is 0.
+    items_left: usize,
+    next_waking: Millis,
+    /// Where the line of those that lack a second keeper goes on, and whether it had the last turn.
+    next_endangered: PackId,
+    was_endangered: bool,
+}
+
+impl Storage {
+    /// What this node keeps, and a higher role should.
+    pub fn undrained_bytes(&self, cx: &Context) -> u64 {
+        let stowed = if cx.spec().role == Role::Rover { self.shelf.stowed.bytes() } else { 0 };
+        self.custody.undrained_bytes.saturating_add(stowed)
+    }
+}
+
+impl StorageMut<'_> {
+    pub(super) fn stow_overflow(&mut self) {
+        self.wake_spares();
+        for pack in take(&mut self.storage.repairs.overflow.indexing) {
+            let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
+            if !self.storage.shelf.stowed.vault.has(pack) {
+                self.storage.repairs.overflow.indexing.push(pack);
+            } else if self.may_overflow(stored) {
+                self.stow(pack);
+            }
+        }
+        let (overflow, items) = (&mut self.storage.repairs.overflow, self.storage.shelf.item_count);
+        overflow.items_left = overflow.items_left.min(items);
+        let has_grown =
+            overflow.indexing.is_empty() && items > overflow.items_left + self.cx.limits.turn_items;
+        if items > self.cx.limits.crowd_items && (has_grown || self.cx.now >= overflow.next_search)
+        {
+            overflow.indexing.clear();
+            self.find_overflow();
+        }
+    }
+
+    /// What is saved goes first, then the lowest priority, and then the oldest.
+    fn find_overflow(&mut self) {
+        let (items, limits) = (self.storage.shelf.item_count, self.cx.limits);
+        let rank = |stored: &Stored| {
+            let (manifest, is_unsaved) = (&stored.manifest, !stored.saved);
+            (
+                is_unsaved,
+                manifest.label.priority,
+                stored.usage.arrived,
+                manifest.id,
+                manifest.items.len(),
+            )
+        };
+        let awake = &self.storage.repairs.awake;
+        let kept = (self.storage.shelf.packs())
+            .filter(|it| is_overflow(it) && !awake.contains_key(&it.manifest.id));
+        let mut kept = Vec::from_iter(kept.map(rank));
+        kept.sort_unstable();
+        let count: usize = kept.iter().map(|&(.., items)| items).sum();
+        // Some more, so that the commits are few.
+        let excess =
+            count.checked_sub(limits.crowd_items + 1).map_or(0, |it| it + limits.turn_items);
+        let (goal, mut chosen) = (excess.min(limits.awake_items), 0);
+        for (.., pack, items) in kept {
+            if chosen < goal
+                && self.storage.shelf.in_memory(pack).is_some_and(|it| self.may_overflow(it))
+            {
+                crate::cover!("a rover stows");
+                chosen += items;
+                self.cx.write(Write::Stow(pack));
+                self.storage.repairs.overflow.indexing.push(pack);
+            }
+        }
+        let overflow = &mut self.storage.repairs.overflow;
+        overflow.items_left = if chosen < limits.awake_items { items - chosen } else { 0 };
+        overflow.next_search = self.cx.now + IN_USE;
+    }
+
+    pub(super) fn may_overflow(&self, stored: &Stored) -> bool {
+        let (pack, usage) = (stored.manifest.id, stored.usage);
+        is_overflow(stored)
+            && (usage.reads == 0 || usage.last_read + IN_USE < self.cx.now)
+            && self.names.requests().wanters(pack).is_empty()
+            && self.is_done_with(stored)
+    }
+
+    /// They count as room again, and are deleted once the cache has too many items.
+    fn wake_spares(&mut self) {
+        if self.storage.stowing.cached.is_empty()
+            || !self.cx.is_due(self.storage.repairs.overflow.next_waking)
+        {
+            return;
+        }
+        self.trim();
+        let most = self.storage.shelf.item_count + self.cx.limits.turn_items;
+        while self.storage.shelf.item_count < most
+            && let Some(pack) = self.storage.stowing.cached.take_from(PackId::default())
+        {
+            self.review_pack(pack, false);
+        }
+        self.storage.repairs.overflow.next_waking = self.cx.now + TURN_GAP;
+    }
+
+    /// Every other pack that a rover wakes lacks a second keeper, if any does. Any peer may take those.
+    pub(super) fn next_endangered(&mut self) -> Option<PackId> {
+        let has_turn = !self.storage.repairs.overflow.was_endangered;
+        self.storage.repairs.overflow.was_endangered = has_turn;
+        let repairs = &mut self.storage.repairs;
+        while has_turn
+            && let Some(pack) = repairs.endangered.take_from(repairs.overflow.next_endangered)
+        {
+            if self.cx.ledger.pack(pack).is_none_or(|it| !self.cx.suspects.is_sound(it)) {
+                repairs.overflow.next_endangered =
+                    PackId { seq: pack.seq.saturating_add(1), ..pack };
+                repairs.waiting.remove(pack);
+                return Some(pack);
+            }
+        }
+        None
+    }
+}
+
+/// Whether it is raw data that this rover keeps.
+fn is_overflow(stored: &Stored) -> bool {
+    stored.undrained && !stored.open && !stored.manifest.label.is_results()
+}
