@@ -103,14 +103,13 @@ impl Scrub {
             let (end, are_latecomers) = postcard::from_bytes(rest).unwrap_or((u32::MAX, false));
             let lot = |are_latecomers| Lot { packs: PackSet::default(), stored, are_latecomers };
             line.extend([lot(are_latecomers), lot(true)]);
-            for pack in packs.from(last).filter(|&it| it != last) {
-                let is_late = pack.start == last.start && pack.seq >= end;
-                if !are_latecomers || pack.start == last.start && !is_late {
-                    let lot: &mut Lot = &mut line[usize::from(is_late)];
-                    lot.packs.extend([pack]);
-                    waiting.extend([pack]);
-                }
-            }
+            let is_late = |pack: &PackId| pack.start == last.start && pack.seq >= end;
+            let is_next =
+                |pack: &PackId| !are_latecomers || pack.start == last.start && !is_late(pack);
+            let next = || packs.from(last).filter(|it| *it != last && is_next(it));
+            line[0].packs.extend(next().filter(|it| !is_late(it)));
+            line[1].packs.extend(next().filter(is_late));
+            waiting.extend(next());
         }
         let mut scrub = Self {
             store,
