@@ -47,7 +47,7 @@ impl Lookups {
             };
             if key.starts_with(prefix) { visit(met) } else { Step::Stop }
         };
-        let mut next = Some(Box::from(prefix.max(from)));
+        let mut next = Some(prefix.max(from).to_vec());
         while let Some(from) = next {
             next = self.walk_a_while(tree, &from, &mut within);
         }

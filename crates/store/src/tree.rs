@@ -4,6 +4,7 @@
 //! row's checksum and is named by its parent, so a search is right or fails, though nothing was checked
 //! before it. A parent also has the [`Sum`] of each child.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 use corvid_protocol::ids::PackId;
@@ -15,7 +16,7 @@ use crate::table::{self, Key, STOWAGE, encode, undecodable};
 
 /// A row of this size fits in one of SQLite's pages.
 const NODE_BYTES: usize = 3900;
-const CACHED_NODES: usize = 128;
+const CACHED_BRANCHES: usize = 256;
 /// A walk holds up the log's checkpoints and other lookups, so it pauses after this many nodes.
 const NODES_A_WALK: usize = 64;
 
@@ -33,7 +34,7 @@ pub const TREES: [Tree; 3] = [Tree::Names, Tree::Keys, Tree::Attributes];
 /// All lines with one key lie in one leaf.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Line {
-    pub key: Box<[u8]>,
+    pub key: Vec<u8>,
     pub pack: PackId,
     pub bytes: u64,
     /// In seconds.
@@ -65,7 +66,7 @@ impl Sum {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Child {
-    pub first: Box<[u8]>,
+    pub first: Vec<u8>,
     node: u64,
     pub sum: Sum,
 }
@@ -84,6 +85,14 @@ enum Encoded<'a> {
 }
 
 type EncodedLine<'a> = (usize, &'a [u8], PackId, u64, Option<u32>);
+
+impl Line {
+    fn advance(&mut self, (shared, rest, pack, bytes, made): EncodedLine) {
+        self.key.truncate(shared);
+        self.key.extend_from_slice(rest);
+        (self.pack, self.bytes, self.made) = (pack, bytes, made);
+    }
+}
 
 impl Node {
     fn encode(&self) -> Vec<u8> {
@@ -104,13 +113,12 @@ impl Node {
             Encoded::Leaf(lines) => lines,
             Encoded::Branch(children) => return Ok(Self::Branch(children)),
         };
-        let mut key = Vec::new();
-        let line = |(shared, rest, pack, bytes, made): EncodedLine| {
-            key.truncate(shared);
-            key.extend_from_slice(rest);
-            Line { key: key[..].into(), pack, bytes, made }
+        let mut line = Line::default();
+        let next = |encoded| {
+            line.advance(encoded);
+            line.clone()
         };
-        Ok(Self::Leaf(lines.into_iter().map(line).collect()))
+        Ok(Self::Leaf(lines.into_iter().map(next).collect()))
     }
 
     fn read(db: &Connection, number: u64) -> Result<Self> {
@@ -270,9 +278,9 @@ pub enum Step {
     Stop,
 }
 
-/// Decoded nodes, by their checksums.
+/// Decoded branches, by their checksums.
 #[derive(Default)]
-pub struct Cache(FxHashMap<i64, Arc<Node>>);
+pub struct Cache(FxHashMap<i64, Arc<[Child]>>);
 
 /// One reading of a tree, in order. It needs a transaction.
 pub struct Walk<'a> {
@@ -283,28 +291,40 @@ pub struct Walk<'a> {
 
 enum End {
     Stopped,
-    Paused(Box<[u8]>),
+    Paused(Vec<u8>),
 }
 
 impl Walk<'_> {
     /// Shows what lies at or after `from`. If it pauses, it gives the key from which to go on.
-    pub fn from(mut self, tree: Tree, from: &[u8]) -> Result<Option<Box<[u8]>>> {
+    pub fn from(mut self, tree: Tree, from: &[u8]) -> Result<Option<Vec<u8>>> {
         Ok(match self.node(tree as u64, from, None, &mut 0)? {
             Some(End::Paused(key)) => Some(key),
             _ => None,
         })
     }
 
-    fn read(&mut self, number: u64) -> Result<Arc<Node>> {
-        let cache = &mut self.cache.0;
-        if cache.len() >= CACHED_NODES {
+    /// Gives a branch's children. A leaf is shown at once, without a copy of each key.
+    fn read(&mut self, number: u64, from: &[u8]) -> Result<ControlFlow<Option<End>, Arc<[Child]>>> {
+        let (cache, visit) = (&mut self.cache.0, &mut self.visit);
+        if cache.len() >= CACHED_BRANCHES {
             cache.clear();
         }
         table::read(self.db, STOWAGE, &Key::Node(number), |checksum, bytes| {
-            if let Some(node) = cache.get(&checksum) {
-                return Ok(node.clone());
+            if let Some(children) = cache.get(&checksum) {
+                return Ok(Continue(children.clone()));
             }
-            Ok(cache.entry(checksum).or_insert(Arc::new(Node::decode(bytes)?)).clone())
+            let lines = match postcard::from_bytes(bytes).map_err(undecodable)? {
+                Encoded::Leaf(lines) => lines,
+                Encoded::Branch(it) => {
+                    return Ok(Continue(cache.entry(checksum).or_insert(it.into()).clone()));
+                }
+            };
+            let mut line = Line::default();
+            let stops = lines.into_iter().any(|encoded| {
+                line.advance(encoded);
+                *line.key >= *from && visit(Met::Line(&line)) == Step::Stop
+            });
+            Ok(Break(stops.then_some(End::Stopped)))
         })
     }
 
@@ -316,14 +336,9 @@ impl Walk<'_> {
         read: &mut usize,
     ) -> Result<Option<End>> {
         *read += 1;
-        let node = self.read(number)?;
-        let children = match &*node {
-            Node::Branch(children) => children,
-            Node::Leaf(lines) => {
-                let mut lines = lines[lines.partition_point(|it| *it.key < *from)..].iter();
-                let stops = lines.any(|line| (self.visit)(Met::Line(line)) == Step::Stop);
-                return Ok(stops.then_some(End::Stopped));
-            }
+        let children = match self.read(number, from)? {
+            Continue(children) => children,
+            Break(end) => return Ok(end),
         };
         let first = children.partition_point(|it| *it.first <= *from).saturating_sub(1);
         for (at, child) in children.iter().enumerate().skip(first) {
