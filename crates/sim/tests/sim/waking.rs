@@ -131,7 +131,7 @@ fn overflowing() -> Result<Simulation, Box<dyn Error>> {
     for thousand in 0..2 * ITEMS / 1000 {
         (0..1000).try_for_each(|i| world.put_now(rover, &format!("raw/{thousand}/{i}"), 20_000))?;
         world.run_for(10 * SECOND)?;
-        assert!(look(&world, rover).items_in_memory() < 75_000);
+        assert!(look(&world, rover).items_in_memory() < 60_000);
     }
     assert_eq!(stored(&world, rover), 2 * ITEMS);
     Ok(world)
@@ -155,7 +155,7 @@ fn a_rovers_small_items_are_saved_and_drained_with_a_part_in_memory_at_a_time() 
     let unsaved = |world: &Simulation| look(world, rover).catalog().unsaved().0;
     assert_eq!(unsaved(&world), 2 * ITEMS as u64);
     world.inject(rover, FaultKind::Crash { lasting: MINUTE });
-    assert!(peak(&mut world, &[rover], 10 * MINUTE)? < 75_000);
+    assert!(peak(&mut world, &[rover], 10 * MINUTE)? < 60_000);
 
     world.connect(rover, mate, FAST);
     assert!(peak(&mut world, &[rover, mate], 30 * MINUTE)? < 100_000);

@@ -169,10 +169,15 @@ impl NamesMut<'_> {
         let shelf = self.storage.shelf();
         let in_memory =
             shelf.packs().filter(|it| it.undrained).map(|it| (it.manifest.id, it.waited(cx.now)));
-        // A rover stows only what it keeps, and counts the wait for that from its start.
+        // A rover stows only what it keeps, and counts the wait for that from its start. Each is read
+        // at its second look, so a few join at a time.
         let stowed =
             shelf.stowed.inventory.packs.iter().take_while(|_| cx.spec().role == Role::Rover);
-        for (pack, _) in in_memory.chain(stowed.map(|pack| (pack, cx.now))).filter(may_rest_apart) {
+        let (known, new): (Vec<_>, Vec<_>) =
+            (stowed.map(|pack| (pack, cx.now)).filter(may_rest_apart))
+                .partition(|(pack, _)| earlier.contains_key(pack));
+        let stowed = known.into_iter().chain(new.into_iter().take(cx.limits.backlog_packs));
+        for (pack, _) in in_memory.filter(may_rest_apart).chain(stowed) {
             self.names.stems.undrained.insert(pack, earlier.contains_key(&pack));
             if earlier.get(&pack) == Some(&false) {
                 self.names.rolls.review(pack);

@@ -57,6 +57,7 @@ impl StorageMut<'_> {
         if items > self.cx.limits.crowd_items && (has_grown || self.cx.now >= overflow.next_search)
         {
             overflow.indexing.clear();
+            self.trim();
             self.find_overflow();
         }
     }
@@ -80,10 +81,9 @@ impl StorageMut<'_> {
         let mut kept = Vec::from_iter(kept.map(rank));
         kept.sort_unstable();
         let count: usize = kept.iter().map(|&(.., items)| items).sum();
-        // Some more, so that the commits are few.
-        let excess =
-            count.checked_sub(limits.crowd_items + 1).map_or(0, |it| it + limits.turn_items);
-        let (goal, mut chosen) = (excess.min(limits.awake_items), 0);
+        let room = limits.crowd_items.saturating_sub(limits.awake_items);
+        // Each item costs the commit a page of the index, so it is kept short.
+        let (goal, mut chosen) = (count.saturating_sub(room).min(2 * limits.turn_items), 0);
         for (.., pack, items) in kept {
             if chosen < goal
                 && self.storage.shelf.in_memory(pack).is_some_and(|it| self.may_overflow(it))
@@ -95,8 +95,12 @@ impl StorageMut<'_> {
             }
         }
         let overflow = &mut self.storage.repairs.overflow;
-        overflow.items_left = if chosen < limits.awake_items { items - chosen } else { 0 };
+        let has_more = chosen >= 2 * limits.turn_items;
+        overflow.items_left = if has_more { 0 } else { items - chosen };
         overflow.next_search = self.cx.now + IN_USE;
+        if has_more {
+            self.cx.wake_at(self.cx.now + TURN_GAP);
+        }
     }
 
     pub(super) fn may_overflow(&self, stored: &Stored) -> bool {
