@@ -1,0 +1,36 @@
+# A rover stows
+
+**The problem.** A rover kept every manifest in memory. Its 64 GB hold 2.9 million spectra of 20 kB, and with so many it took 1.2 GB. The goal was 128 MB, or 44 bytes an item.
+
+**The floor** is what does not depend on the items: the program and its threads, at about 45 MB, and the 16 MB filter of stowed names.
+On top come the items that links must have at hand. A contact of 90 s at 40 Mbit/s carries 22,000 of that size, which take 9 MB.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Smaller manifests | An item's hash alone is 32 bytes, and its name and the index by name as much again. |
+| Keep each pack's head in memory, and read its items on demand | Every walk over the shelf would stay right unchanged, but any that touches items would load them all, and nothing would show which do. |
+| Stow what is at rest, as a lander does | Nothing on a cut-off rover is at rest. What is, it deletes. |
+| **Stow the raw data that it must keep, once it has over 50,000 items** | A lander's stowed packs that need a repair already take turns in memory, 20,000 items at a time. A rover's backlog joins that line. |
+
+What stays in memory is the unsaved, the urgent and the new, in that order. Every other pack that is woken lacks a second keeper, if any does, since a passing rover can take only those.
+A pack that may be deleted is woken for good, and so falls under the limit on a rover's cache. The backlog that a rover tells of, and its runway, count the stowed packs.
+
+## Figures
+
+`bench/old_store.py`, with 2.9 million items, one run each at a load of 60 to 140. "Before" is a release build. "Now" is a build for tests, of which 42 MB are the program's own pages.
+
+FIGURES
+
+## The price
+
+- Stowed packs leave in the order of their ids, whatever their priority, and at most 1,000 items a second.
+- Each stowed item costs [a page of the index](an-index-that-checks-itself.md#what-stands-in-the-way): 5.7 kB were written for each of the first 1.3 million. That is over a quarter of a spectrum, and deleting it costs as much again.
+- A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.
+- Results, pinned copies and the packs under a prefix that is being sealed are not bounded by this.
+
+**A wrong guess:** that the names of a backlog which has outlasted the `silence` could be compared all at once, as they were in memory. That read every manifest in one step, of over a minute.
+Now 256 packs join in each look.
