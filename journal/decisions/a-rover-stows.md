@@ -21,9 +21,18 @@ A pack that may be deleted is woken for good, and so falls under the limit on a 
 
 ## Figures
 
-`bench/old_store.py`, with 2.9 million items, one run each at a load of 60 to 140. "Before" is a release build. "Now" is a build for tests, of which 42 MB are the program's own pages.
+`bench/old_store.py`, one run each at a load of 60 to 140. "Before" is a release build. The others are builds for tests, of which 42 MB are the program's own pages.
 
-FIGURES
+| | Before | 50,000 kept in memory | 30,000 kept, as now |
+| --- | --: | --: | --: |
+| Items | 2,900,000 | 2,900,000 | 600,000 |
+| Peak while cut off, MB | 1,170 | 123, as at 1.3 million | 108 |
+| Taking the puts, CPU s | 30 | 247 | 33 |
+| A start, CPU s and MB | 40 and 1,220 | 7.5 and 92 | 1.1 and 85 |
+| Peak while draining to two landers, MB | 1,220 | 162, in a run that was stopped | **140** |
+
+The last column also has the [quicker lookups](an-index-that-checks-itself.md#wrong-guesses). Draining misses the goal in this build, and a release build was not measured.
+What makes that peak was not traced. The cache's 30,000 items and the book's new pages are likely parts.
 
 ## The price
 

@@ -2,6 +2,7 @@
 
 **The problem.** A node should answer within a second on a store of 669 sols, and a rover with 200,000 finished plans should have under 64 MB.
 A real archive took 6 CPU seconds. **A start still costs what is stored,** at a third to a sixth of the price, and an archive still misses the second.
+[A later index](an-index-that-checks-itself.md) took the stowed manifests out of it.
 
 ## The stores
 
