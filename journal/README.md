@@ -31,6 +31,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A repair goes before a first save](decisions/repair-before-a-first-save.md)
 - [A repeated put renews its pack](decisions/renewing-a-put.md)
 - [A retirement is not a loss](decisions/a-retirement-is-not-a-loss.md)
+- [A rover stows](decisions/a-rover-stows.md)
 - [A seal waits for evidence](decisions/seals-wait-for-evidence.md)
 - [A stand-in for `/tmp`](decisions/a-stand-in-for-tmp.md)
 - [A team's runway](decisions/a-teams-runway.md)
@@ -39,6 +40,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Acceptance by terms](decisions/acceptance-by-terms.md)
 - [Adding keys to plans](decisions/plan-keys.md)
 - [An idle node](decisions/an-idle-node.md)
+- [An index that checks itself](decisions/an-index-that-checks-itself.md)
 - [An undoing names what it undoes](decisions/undoing-names-what-it-undoes.md)
 - [Answering planners without holding up the node](decisions/planner-queries.md)
 - [Anti-entropy: agreeing on millions of tokens in one contact](decisions/anti-entropy.md)
