@@ -66,6 +66,22 @@ Of 114,990 raw items it refused 6,912, or 6.0%, where the flow bound requires 4.
 - **Once frames are refused, state grows again.** Work that is put off stays open. And the likely cause of the growing folds, which was not traced:
   a refused frame leaves a hazard map that never runs, which holds nine meshes for good, so their series is never spent.
 
+## 669 sols with the rules for short teams
+
+`gen --regime year --seed 9401`, a seed that nothing was tuned on, was simulated once by a release build of 42fb62de. That has [the rules for a short team](../decisions/what-a-short-team-sends.md) and a week's lead for repeats,
+but no checks or third copies. It took 57 CPU-minutes and 2.9 GB on a loaded host, and its audit is clean.
+
+| | Seed 9401 | Target |
+| --- | --: | --: |
+| On time, of the ceiling | 96.8% | |
+| The worst 30 sols, which are 540 to 569 | **86.6%** | 88% |
+| The next worst | 87.4%, 92.6%, 93.5% | |
+| Raw items refused, of 114,993 | 1,353 | |
+| Refusals above the flow bound, which is 0 here | **1.2 points** | 0.5 |
+| The mean rejoin in the second month, and in the last whole one | 6.7 and 9.6 kB | |
+
+**Both targets are missed.** The release was not flown on this seed, whose links are kinder than seed 71's, so the gain over its 76.5% is not all the code's.
+
 ## Why state grows once frames are refused
 
 This was traced in a year of 200 sols that loses its lander in the second, by listing the cells that a lander still had in memory at sol 80. A series leaves memory only when all its packs are deleted or spent,
