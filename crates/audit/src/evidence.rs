@@ -196,6 +196,8 @@ pub struct Question<'a> {
     /// All by their positions, with `None` for those that it does without.
     pub given: &'a [Option<Hash>],
     pub is_accepted: bool,
+    /// Whether it runs, and on which of `inputs`, is decided by bytes that the audit does not read.
+    pub is_unsettled: bool,
     /// At full size.
     pub output_bytes: u64,
 }

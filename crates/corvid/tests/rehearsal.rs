@@ -1,11 +1,13 @@
 //! `corvid run` and `corvid demo`, as a user starts them.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use corvid_core::io::Notice;
 use corvid_daemon::event_log::{self, Event};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -249,7 +251,8 @@ fn a_result_overtakes_a_large_item_on_a_real_link() {
     assert_eq!(stored.collect::<Vec<_>>(), ["only"]);
 }
 
-/// Two rovers with two frames each, whose tasks run these scripts from a bundle.
+/// Two rovers with two frames each, whose tasks run these scripts. It is far longer than they need,
+/// and its links are too slow for promise 5, so that nothing depends on the machine's speed.
 fn own_programs(scratch: &TempDir, split: &str, join: &str) -> Command {
     let fleet = "name = 'f'\nnode = [\
         { name = 'lander', role = 'lander', storage = '9 GB', slots = 1 },\
@@ -264,17 +267,17 @@ fn own_programs(scratch: &TempDir, split: &str, join: &str) -> Command {
         outputs = { upper = { size = '1 kB' }, deep = { size = '1 kB' } }\n\
         [[tasks]]\nname = 'drawn'\nkind = 'drawn'\ninputs = []\nruntime = '1s'\n\
         output_size = '1 kB'\ndeadline = '1h'\n\
-        [[tasks]]\nname = 'join'\nkind = 'join'\nruntime = '10s'\noutput_size = '1 kB'\n\
+        [[tasks]]\nname = 'join'\nkind = 'join'\nruntime = '1s'\noutput_size = '1 kB'\n\
         inputs = ['split/{1..2}/{9..10}/upper', 'split/1/9/deep//x', 'drawn', 'noise']\n\
         deadline = '1h'";
-    let scenario = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '5m'\n\
+    let scenario = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '2h'\n\
         time_scale = 20\n\
         [[produce]]\nnode = 'rover-{r}'\nname = 'raw/{r}/'\neach = { r = '1..2' }\n\
         files = 'frames/{r}'\nfrom = '0s'\nto = '10s'\n\
         [[produce]]\nnode = 'lander'\nname = 'noise'\nsize = '1 kB'\nfrom = '0s'\nto = '0s'\n\
         [[submit]]\nat = '0s'\nnode = 'lander'\nplan = 'plan.toml'";
-    let contacts = "start,end,a,b,rate\n0,300,lander,rover-1,8000000\n\
-        0,300,lander,rover-2,8000000\n0,300,rover-1,rover-2,8000000";
+    let contacts = "start,end,a,b,rate\n0,7200,lander,rover-1,240000\n\
+        0,7200,lander,rover-2,240000\n0,7200,rover-1,rover-2,240000";
     let join = &format!("#!/bin/sh\n{join}");
     let files = [
         ("fleet.toml", fleet),
@@ -303,50 +306,168 @@ fn report_of(scratch: &TempDir) -> Value {
     serde_json::from_slice(&fs::read(scratch.path().join("report.json")).unwrap()).unwrap()
 }
 
+/// Plays until `is_over`, and gives the exit code and all that was printed.
+fn play_until(mut run: Command, mut is_over: impl FnMut() -> bool) -> (Option<i32>, String) {
+    let mut harness = run.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut has_ended = false;
+    while !has_ended && !is_over() {
+        std::thread::sleep(Duration::from_millis(20));
+        has_ended = harness.try_wait().unwrap().is_some();
+    }
+    if !has_ended {
+        kill_process(Pid::from_child(&harness), Signal::USR1).unwrap();
+    }
+    let output = harness.wait_with_output().unwrap();
+    assert!(!has_ended, "{}", printed(&output));
+    (output.status.code(), printed(&output))
+}
+
+fn events(scratch: &TempDir) -> impl Iterator<Item = Event> {
+    let log = |node| scratch.path().join(format!("fleet/nodes/{node}/events.log"));
+    let read = move |node| event_log::read(&log(node)).unwrap_or_default();
+    ["lander", "rover-1", "rover-2"].into_iter().flat_map(read).map(|entry| entry.event)
+}
+
+fn accepted(scratch: &TempDir) -> usize {
+    let tasks = events(scratch).flat_map(|event| match event {
+        Event::Notice(Notice::Accepted { tasks, .. }) => tasks,
+        _ => 0..0,
+    });
+    tasks.collect::<HashSet<_>>().len()
+}
+
+#[track_caller]
+fn assert_ends((code, printed): (Option<i32>, String), expected: i32, words: &[&str]) {
+    assert_eq!(code, Some(expected), "{printed}");
+    assert!(words.iter().all(|words| printed.contains(words)), "{printed}");
+}
+
+fn edit(scratch: &TempDir, file: &str, change: impl FnOnce(String) -> String) {
+    let path = scratch.path().join(file);
+    fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
+}
+
 #[test]
 fn own_programs_run_on_own_files_for_their_runtimes_and_are_checked() {
     let (_machine, scratch) = (the_machine(), tempdir().unwrap());
-    let output = own_programs(&scratch, SPLIT, "cat \"$@\"").output().unwrap();
-    assert!(output.status.success(), "{}", printed(&output));
+    let split = format!("{SPLIT}; echo '{{\"n\": 1}}' > $2/deep/f");
+    let run = own_programs(&scratch, &split, "cat \"$@\"");
+    let when = |above| {
+        format!(
+            "inputs = ['noise']\nwhen = {{ input = 'split/1/9/deep//f', field = 'n', above = {above} }}"
+        )
+    };
+    let conditional = [
+        ("open", when(0)),
+        ("closed", when(1)),
+        ("there", "inputs = ['split/1/9/deep//x']\noptional = true".into()),
+        ("absent", "inputs = ['split/1/9/deep//y']\noptional = true".into()),
+        (
+            "some",
+            "inputs = ['split/1/9/deep//y', 'split/2/9/deep//x']\noptional = true\ngather = true"
+                .into(),
+        ),
+        (
+            "drawn-gate",
+            "inputs = ['noise']\nwhen = { input = 'drawn', field = 'n', above = 1 }".into(),
+        ),
+    ];
+    let mut blocks = String::new();
+    for (name, rest) in conditional {
+        for kind in ["join", "drawn"] {
+            blocks += &format!(
+                "\n[[tasks]]\nname = 'if/{kind}/{name}'\nkind = '{kind}'\nruntime = '1s'\n\
+                 output_size = '1 kB'\ndeadline = '1h'\n{rest}"
+            );
+        }
+    }
+    edit(&scratch, "plan.toml", |plan| plan + &blocks);
+    let words = ["22 were checked by running their tasks again, and 0 were not"];
+    assert_ends(play_until(run, || accepted(&scratch) == 22), 0, &words);
     let report = report_of(&scratch);
-    assert_eq!([&report["accepted"], &report["answers_recomputed"]], [10, 10], "{report:#}");
-    assert!(report["slot_s"].as_f64().unwrap() >= 50.0, "{report:#}");
+    assert!(report["slot_s"].as_f64().unwrap() >= 40.0, "{report:#}");
 }
 
 #[test]
 fn a_run_whose_tasks_fail_exits_1_with_the_first_log() {
     let (_machine, scratch) = (the_machine(), tempdir().unwrap());
-    let output = own_programs(&scratch, SPLIT, "printf 'no \\033[2Jrocks' >&2; exit 3").output();
-    let (output, report) = (output.unwrap(), report_of(&scratch));
-    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
-    for words in [
-        "audit       clean",
-        "FAILED      1 of the tasks",
-        "The first was join",
-        "no \u{fffd}[2Jrocks",
-    ] {
-        assert!(printed(&output).contains(words), "{}", printed(&output));
-    }
-    assert_eq!(report["accepted"], 9, "{report:#}");
+    let run = own_programs(&scratch, SPLIT, "printf 'no \\033[2Jrocks' >&2; exit 3");
+    let is_log = |event| match event {
+        Event::Stored(pack) => pack.items.iter().any(|it| it.name.contains("join")),
+        _ => false,
+    };
+    let ended = play_until(run, || accepted(&scratch) == 9 && events(&scratch).any(is_log));
+    let failed = ["FAILED      1 of the tasks", "The first was join", "no \u{fffd}[2Jrocks"];
+    assert_ends(ended, 1, &[&failed[..], &["audit       clean"]].concat());
+}
+
+/// Changes a file between the last acceptance and the audit.
+fn audit_with_changed(file: &str) -> (Option<i32>, String) {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    play_until(own_programs(&scratch, SPLIT, "cat \"$@\""), || {
+        let is_over = accepted(&scratch) == 10;
+        if is_over {
+            edit(&scratch, file, |text| text + "; echo more");
+        }
+        is_over
+    })
 }
 
 #[test]
 fn a_real_result_that_its_inputs_do_not_give_fails_the_audit() {
-    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
-    let output = own_programs(&scratch, SPLIT, "date +%s%N").output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
-    assert!(printed(&output).contains("join was accepted as"), "{}", printed(&output));
+    assert_ends(audit_with_changed("fleet/deployment/join"), 1, &["join was accepted as"]);
 }
 
 #[test]
-fn programs_and_files_that_cannot_be_played_are_refused() {
+fn results_of_a_file_that_has_changed_do_not_pass_as_checked() {
+    let words = ["and 3 were not", "frames/1/9.txt is not the file that was put"];
+    assert_ends(audit_with_changed("frames/1/9.txt"), 1, &words);
+}
+
+#[test]
+fn a_program_that_hangs_exits_1() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let run = own_programs(&scratch, SPLIT, "sleep 9999");
+    let runs = || fs::read_to_string(scratch.path().join("fleet/world/runs.log"));
+    let ended = play_until(run, || accepted(&scratch) == 9 && runs().unwrap().contains("join"));
+    assert_ends(ended, 1, &["a program never ended", "join: it still ran"]);
+    wait_until("every process is gone", || processes_of(&scratch).is_empty());
+}
+
+#[test]
+fn a_program_that_varies_exits_1_though_nothing_wrong_is_accepted() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let run = own_programs(&scratch, SPLIT, "date +%s%N");
+    edit(&scratch, "plan.toml", |plan| plan + "\nverify = true");
+    let is_flag = |event| matches!(event, Event::Notice(Notice::Flagged(_)));
+    assert_ends(play_until(run, || events(&scratch).any(is_flag)), 1, &["two runs of join"]);
+}
+
+#[test]
+fn a_plan_that_misnames_the_files_is_warned_of_and_exits_1() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let run = own_programs(&scratch, SPLIT, "");
+    edit(&scratch, "plan.toml", |plan| plan.replace(".txt", ".png"));
+    let words = ["reads raw/1/9.png", "no task was begun of kind join, split"];
+    assert_ends(play_until(run, || accepted(&scratch) == 1), 1, &words);
+}
+
+#[test]
+fn programs_and_files_that_cannot_be_played_are_refused_and_the_earlier_run_stays() {
     let refused = |change: fn(&Path, &mut Command), cause: &str| {
         let scratch = tempdir().unwrap();
         let mut command = own_programs(&scratch, SPLIT, "");
         change(scratch.path(), &mut command);
+        let earlier = ["fleet/.corvid-rehearsal", "fleet/nodes/lander/node.log"];
+        let earlier = earlier.map(|file| scratch.path().join(file));
+        fs::create_dir_all(earlier[1].with_file_name("")).unwrap();
+        earlier.iter().for_each(|file| fs::write(file, "").unwrap());
+        let files = || walkdir::WalkDir::new(scratch.path()).into_iter().count();
+        let before = files();
         let output = command.output().unwrap();
         assert_eq!(output.status.code(), Some(2), "{}", printed(&output));
         assert!(printed(&output).contains(cause), "{}", printed(&output));
+        assert!(earlier[1].exists() && files() == before, "{cause}");
     };
     refused(|_, run| _ = run.args(["--data-scale", "1000"]), "set data_scale = 1,");
     refused(|dir, _| fs::remove_file(dir.join("join")).unwrap(), "no node can run kind join");

@@ -28,7 +28,7 @@ pub struct Programs {
 }
 
 /// The kinds with a program that the scenario's plans use.
-fn kinds_in_use(scenario: &Scenario) -> BTreeSet<&str> {
+pub fn kinds_in_use(scenario: &Scenario) -> BTreeSet<&str> {
     let kinds = scenario.all_tasks().blocks().iter().map(|block| block.kind.as_str());
     kinds.filter(|&kind| scenario.fleet.kinds[kind].command.is_some()).collect()
 }
@@ -67,6 +67,12 @@ impl Programs {
             }
         }
         refusal.map_or(Ok(()), |cause| Err(Error::Unplayable(cause)))
+    }
+
+    /// The same programs, once the folder that they were deployed in has been moved to `dir`.
+    pub fn moved_to(self, dir: &Path) -> Result<Self> {
+        let dir = path::absolute(dir.join(DEPLOYMENT)).at(dir)?;
+        Ok(Self { charter: Charter::read(&dir.join(FLEET))?, dir, ..self })
     }
 
     fn unpack(&self, dir: &Path) -> Result<()> {

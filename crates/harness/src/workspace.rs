@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use crate::disk;
 use crate::error::{At, Error, Result};
@@ -10,11 +10,14 @@ use crate::programs::DEPLOYMENT;
 use crate::setup::{FORECAST, KEYS, NODES, WORLD};
 
 const MARKER: &str = ".corvid-rehearsal";
+/// Where a rehearsal is made ready while the earlier one is still there.
+const DRAFT: &str = "draft";
 const FOLDERS: [&str; 3] = [NODES, WORLD, DEPLOYMENT];
 
 /// Keeps other rehearsals out of the folder for as long as it lives.
 #[derive(Debug)]
 pub struct Workspace {
+    pub(crate) dir: PathBuf,
     _lock: File,
 }
 
@@ -22,6 +25,12 @@ impl Workspace {
     /// Takes a folder that is new, empty, or holds only an earlier rehearsal, which is deleted.
     /// The reports may lie in it too. A refusal changes nothing.
     pub fn claim(dir: &Path, reports: &[&Path]) -> Result<Self> {
+        let workspace = Self::hold(dir, reports)?;
+        workspace.renew(|_| Ok(())).map(|()| workspace)
+    }
+
+    /// As [`Self::claim`], but the earlier rehearsal stays.
+    pub fn hold(dir: &Path, reports: &[&Path]) -> Result<Self> {
         let refuse =
             |cause: String| Err(Error::File { path: dir.into(), cause: io::Error::other(cause) });
         let marker = dir.join(MARKER);
@@ -33,7 +42,8 @@ impl Workspace {
         };
         for entry in entries {
             let name = entry.file_name();
-            let ours = [MARKER, FORECAST, KEYS].iter().chain(&FOLDERS).any(|own| name == *own);
+            let ours =
+                [MARKER, FORECAST, KEYS, DRAFT].iter().chain(&FOLDERS).any(|own| name == *own);
             if !(marker.exists() && (ours || reports.contains(&entry.path()))) {
                 return refuse(format!("it holds {}; name a new or empty folder", name.display()));
             }
@@ -45,8 +55,23 @@ impl Workspace {
             Err(TryLockError::WouldBlock) => return refuse("another rehearsal is using it".into()),
             Err(TryLockError::Error(cause)) => return Err(cause).at(&marker),
         }
-        FOLDERS.iter().try_for_each(|folder| disk::remove(&dir.join(folder)))?;
-        Ok(Self { _lock: lock })
+        Ok(Self { dir: dir.into(), _lock: lock })
+    }
+
+    /// Has `prepare` fill an empty folder, which replaces the earlier rehearsal only if that succeeds.
+    pub(crate) fn renew<T>(&self, prepare: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+        let draft = self.dir.join(DRAFT);
+        disk::remove(&draft)?;
+        fs::create_dir(&draft).at(&draft)?;
+        let prepared = prepare(&draft);
+        for folder in FOLDERS.iter().filter(|_| prepared.is_ok()) {
+            let (new, old) = (draft.join(folder), self.dir.join(folder));
+            disk::remove(&old)?;
+            if new.exists() {
+                fs::rename(new, &old).at(&old)?;
+            }
+        }
+        disk::remove(&draft).and(prepared)
     }
 }
 

@@ -161,15 +161,19 @@ impl AnswerCheck {
         else {
             return Some(empty);
         };
-        // Real findings are in bytes that the audit does not read.
-        if !self.is_simulated
-            && (block.is_optional() || block.gate().is_some() && accepted == Some(empty))
-        {
-            return None;
-        }
+        let is_unsettled = !self.is_simulated
+            && (block.is_optional() || block.gate().is_some() && accepted == Some(empty));
         let (name, kind, output_bytes) = (&tasks.name(task), &block.kind, block.output_bytes);
         let is_accepted = accepted.is_some();
-        (self.answer)(Question { name, kind, inputs, given, is_accepted, output_bytes })
+        (self.answer)(Question {
+            name,
+            kind,
+            inputs,
+            given,
+            is_accepted,
+            is_unsettled,
+            output_bytes,
+        })
     }
 
     /// Whether a seal can have had the task skipped. Ask once it has been judged.

@@ -9,6 +9,7 @@ use corvid_formats::Scenario;
 use corvid_harness::rehearsal::{self, Progress, Rehearsal};
 use corvid_harness::{Workspace, hours_and_minutes};
 use indicatif::{ProgressBar, ProgressStyle};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::interrupt::unless_interrupted;
@@ -59,17 +60,22 @@ pub fn run(args: Args) -> Outcome {
     let scenario = read_scenario(&args).or_bad_input()?;
     let reports = args.reports.check(&args.dir).or_bad_input()?;
     Rehearsal::check(&scenario, &args.dir).or_bad_input()?;
-    let _workspace = Workspace::claim(&args.dir, &reports).or_bad_input()?;
+    let workspace = Workspace::hold(&args.dir, &reports).or_bad_input()?;
     let (nodes, duration) = (scenario.fleet.nodes.len(), scenario.duration);
     let real_s = duration as f64 / 1e3 / scenario.time_scale;
-    let rehearsal = Rehearsal::prepare(scenario, &args.dir).or_bad_input()?;
+    let rehearsal = Rehearsal::prepare(scenario, &workspace).or_bad_input()?;
     for warning in rehearsal.warnings() {
         note!("warning: {warning}");
     }
     note!("Playing {} on {nodes} processes, for {real_s:.0} s", args.scenario.display());
 
     let (program, show) = (env::current_exe()?, progress(duration)?);
-    let rehearsal = rehearsal.play(program, Some(args.policy), show, |news| note!("{news}"));
+    let rehearsal = async {
+        let mut told = signal(SignalKind::user_defined1())?;
+        let enough = async { _ = told.recv().await };
+        let tell = |news: &str| note!("{news}");
+        anyhow::Ok(rehearsal.play(program, Some(args.policy), show, tell, enough).await?)
+    };
     let Some(outcome) = unless_interrupted(rehearsal)?.transpose()? else {
         note!("Interrupted. Every node has been stopped, and no report was written.");
         return Ok(Exit::Interrupted);

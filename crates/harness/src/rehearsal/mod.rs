@@ -19,6 +19,7 @@ mod instrument;
 mod notes;
 mod part;
 mod planner;
+mod real_programs;
 mod rerunning;
 mod results;
 mod serving;
@@ -27,6 +28,7 @@ mod testimony;
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{self, Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, panic};
@@ -47,6 +49,7 @@ pub use self::collecting::Collector;
 pub use self::failing::{FailedRun, FailedTasks};
 use self::notes::{Done, Folder, Note};
 pub use self::part::Part;
+pub use self::real_programs::RealPrograms;
 pub use self::rerunning::Reruns;
 use self::stage::Stage;
 use self::testimony::Source;
@@ -54,6 +57,7 @@ use crate::error::{At, Error, Result};
 use crate::fleet::{Links, LocalFleet, Options};
 use crate::node::LocalNode;
 use crate::programs::Programs;
+use crate::workspace::Workspace;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 const LAST_CALL: Duration = Duration::from_secs(10);
@@ -106,25 +110,6 @@ pub struct Conduct {
     pub machines: Vec<MachineConduct>,
 }
 
-/// The crate's README gives each field's meaning.
-#[derive(Clone, Debug, Serialize)]
-pub struct RealPrograms {
-    pub runs: usize,
-    pub overran: usize,
-    pub own_share_p50: f32,
-    pub own_share_p99: f32,
-    pub reruns: Reruns,
-}
-
-impl RealPrograms {
-    fn new(mut shares: Vec<f32>, reruns: Reruns) -> Self {
-        shares.sort_by(f32::total_cmp);
-        let (runs, overran) = (shares.len(), shares.iter().filter(|&&share| share > 1.0).count());
-        let at = |percent: usize| shares.get(runs * percent / 100).copied().unwrap_or(0.0);
-        Self { runs, overran, own_share_p50: at(50), own_share_p99: at(99), reruns }
-    }
-}
-
 /// How one of several machines played its part. Its clock's figures are in real time.
 #[derive(Clone, Debug, Serialize)]
 pub struct MachineConduct {
@@ -150,7 +135,7 @@ impl Outcome {
         self.report.is_clean()
             && machines.iter().all(|machine| machine.complete)
             && failed_tasks.without_result == 0
-            && programs.iter().all(|it| it.reruns.failed == 0)
+            && programs.iter().all(RealPrograms::is_well)
     }
 }
 
@@ -210,10 +195,15 @@ impl<'a> Rehearsal<'a> {
         Ok(())
     }
 
-    /// `dir` is a claimed [`Workspace`](crate::Workspace).
-    pub fn prepare(scenario: Scenario, dir: &'a Path) -> Result<Self> {
-        let programs = Programs::deploy(&scenario, dir)?;
-        programs.iter().try_for_each(|it| it.hand_out(&scenario, dir))?;
+    /// Replaces the workspace's earlier rehearsal, unless it refuses the programs.
+    pub fn prepare(mut scenario: Scenario, workspace: &'a Workspace) -> Result<Self> {
+        let programs = workspace.renew(|draft| {
+            let programs = Programs::deploy(&scenario, draft)?;
+            programs.iter().try_for_each(|it| it.hand_out(&scenario, draft)).map(|()| programs)
+        })?;
+        let dir = &workspace.dir;
+        let programs = programs.map(|it| it.moved_to(dir)).transpose()?;
+        scenario.warnings.extend(real_programs::warning_of_absent_inputs(&scenario));
         Ok(Self { scenario, dir, programs })
     }
 
@@ -221,13 +211,15 @@ impl<'a> Rehearsal<'a> {
         self.scenario.warnings.iter().chain(self.programs.iter().flat_map(|it| &it.warnings))
     }
 
-    /// Plays and audits it. Dropping the future kills every node. It needs tokio's multi-threaded runtime.
+    /// Plays it to its end or until `enough`, and audits that much. Dropping the future kills every
+    /// node. It needs tokio's multi-threaded runtime.
     pub async fn play(
         self,
         program: PathBuf,
         policy: Option<String>,
         show: impl FnMut(Progress),
         tell: fn(&str),
+        enough: impl Future<Output = ()>,
     ) -> Result<Outcome> {
         let Self { scenario, dir, programs } = self;
         let (began, options) = (Instant::now(), options(&scenario, program, policy));
@@ -235,12 +227,17 @@ impl<'a> Rehearsal<'a> {
         let folder = Folder(dir.into());
         let stage = Stage::new(scenario, fleet, &folder, HashMap::new(), Done::default())?;
         let stage = Arc::new(stage);
-        play(&stage, show).await?;
+        let mut scenario = stage.scenario.clone();
+        let enough = async {
+            enough.await;
+            scenario.duration = stage.clock.now().clamp(1, scenario.duration);
+        };
+        play(&stage, show, enough).await?;
 
         let (nodes, world) = (stage.scenario.fleet.ids().collect(), folder.world());
         let source = Source { host: None, nodes, starts: vec![(folder, None)] };
         let programs = programs.as_ref().map(|programs| (programs, &*world));
-        let mut outcome = testimony::audit(&stage.scenario, vec![source], programs, tell).await?;
+        let mut outcome = testimony::audit(&scenario, vec![source], programs, tell).await?;
         outcome.rehearsal.real_s = began.elapsed().as_secs_f64();
         Ok(outcome)
     }
@@ -262,8 +259,12 @@ fn options(scenario: &Scenario, program: PathBuf, policy: Option<String>) -> Opt
 
 /// Plays this machine's nodes until the scenario ends or has destroyed them all, and leaves the
 /// evidence in its files.
-async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> {
-    let _curtain = Curtain(stage);
+async fn play(
+    stage: &Arc<Stage>,
+    mut show: impl FnMut(Progress),
+    enough: impl Future<Output = ()>,
+) -> Result<()> {
+    let (_curtain, mut enough) = (Curtain(stage), pin!(enough));
     faults::write_world(stage)?;
     // After a power cut, each node's disk is read before it starts.
     if stage.done.starts == 0 {
@@ -291,6 +292,7 @@ async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> 
     while has_nodes() && !stage.notebook.has_failed() {
         tokio::select! {
             () = stage.clock.reach(stage.scenario.duration) => break,
+            () = &mut enough => break,
             _ = ticks.tick() => show(stage.progress()),
             Some(ended) = players.join_next() => {
                 ended.unwrap_or_else(|failure| panic::resume_unwind(failure.into_panic()))?;
@@ -369,21 +371,8 @@ impl fmt::Display for Outcome {
         for mishap in &rehearsal.mishaps {
             writeln!(f, "mishap      {mishap}")?;
         }
-        if let Some(RealPrograms { runs, overran, own_share_p50, own_share_p99, .. }) =
-            rehearsal.programs
-        {
-            let median = 100.0 * own_share_p50;
-            writeln!(
-                f,
-                "programs    {runs} runs took {median:.0}% of their runtime in the median, \
-                 and {overran} took longer than it"
-            )?;
-            if own_share_p99 > 1.0 && rehearsal.time_scale > 1.0 {
-                let fitting = (rehearsal.time_scale / f64::from(own_share_p99)).floor().max(1.0);
-                writeln!(f, "TOO FAST    programs could not keep up; give --time-scale {fitting}")?;
-            }
-            let checked = report.answers_recomputed;
-            writeln!(f, "results     {checked} were checked by running their tasks again")?;
+        if let Some(programs) = &rehearsal.programs {
+            programs.write_figures(f, rehearsal.time_scale, report.answers_recomputed)?;
         }
         report.fmt(f)?;
         let FailedTasks { without_result, with_result, first } = &rehearsal.failed_tasks;
@@ -402,13 +391,7 @@ impl fmt::Display for Outcome {
         if let Some(FailedRun { task, node, log }) = first {
             indented(f, &format!("The first was {task}, on {node}: {log}"))?;
         }
-        if let Some(Reruns { failed, first_failure: Some(first) }) =
-            rehearsal.programs.as_ref().map(|it| &it.reruns)
-        {
-            write!(f, "\nUNCHECKED   {failed} accepted tasks failed when they were run again")?;
-            indented(f, first)?;
-        }
-        Ok(())
+        rehearsal.programs.iter().try_for_each(|programs| programs.write_failures(f))
     }
 }
 

@@ -156,7 +156,7 @@ impl Part {
         // On a task of its own, so that it answers while the disks are being read.
         let mut server = tokio::task::JoinSet::new();
         server.spawn(serve(listener, served));
-        play(&stage, show).await?;
+        play(&stage, show, std::future::pending()).await?;
         over();
         server.join_all().await.into_iter().try_for_each(|ended| ended.map_err(Error::Links))
     }

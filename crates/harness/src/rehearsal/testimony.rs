@@ -22,6 +22,7 @@ use super::clocks::TrueTime;
 use super::deposition::{Dated, Deposition, Manifests, Timeline};
 use super::failing::FailedTasks;
 use super::notes::Folder;
+use super::real_programs::Seen;
 use super::rerunning::{self, Asked, Key};
 use super::{Conduct, LateWindow, MachineConduct, Outcome, RealPrograms};
 use crate::clock::Scale;
@@ -51,30 +52,37 @@ pub async fn audit(
     tell: fn(&str),
 ) -> Result<Outcome> {
     let rerun = Rerun::default();
-    let (mut auditor, machines, mut rehearsal) =
-        block_in_place(|| hear(scenario, sources, &rerun))?;
-    if let Some((programs, dir)) = programs {
+    let (mut seen, mut real) = (programs.map(|_| Seen::default()), None);
+    let (mut auditor, machines, rehearsal) =
+        block_in_place(|| hear(scenario, sources, &rerun, seen.as_mut()))?;
+    if let Some(((programs, dir), seen)) = programs.zip(seen) {
         let ((questions, asked), synthetic) = (mpsc::channel(), synthetic_answers(scenario));
         auditor.ask_ahead(Box::new(move |question| {
-            if question.is_accepted {
-                _ = questions.send(Asked::from(question));
-            }
+            _ = questions.send(Asked::from(question));
             synthetic(question)
         }));
         tell("Running each accepted task's program again, to check its result");
         let scratch = tempfile::tempdir_in(dir).at(dir)?;
-        let asked = asked.try_iter().collect();
+        // A failure that is known already spares the wait for a program that may hang.
+        let is_open = rehearsal.failed_tasks.without_result == 0;
+        let is_wanted = |it: &Asked| it.is_accepted || is_open && seen.never_ended(it.name());
+        let asked = Vec::from_iter(asked.try_iter().filter(is_wanted));
+        let untried = seen.untried(scenario, &asked);
         let (answers, reruns) =
-            rerunning::answers(scenario, programs, asked, scratch.path()).await?;
+            rerunning::answers(scenario, programs, asked, scratch.path(), tell).await?;
         rerun.get_or_init(|| answers);
-        let starts = machines.iter().flat_map(|machine| &machine.starts);
-        let shares = starts.flat_map(|start| &start.own_shares).copied().collect();
-        rehearsal.programs = Some(RealPrograms::new(shares, reruns));
+        real = Some((seen, untried, reruns));
     }
     let chronicle = auditor.chronicle(scenario, scenario.data_scale);
     let report = auditor.finish(totals(scenario, &machines));
+    let programs = real.map(|(seen, untried, reruns)| {
+        let starts = machines.iter().flat_map(|machine| &machine.starts);
+        let shares = starts.flat_map(|start| &start.own_shares).copied().collect();
+        RealPrograms::new(scenario, &report, &seen, shares, untried, reruns)
+    });
     let windows = Windows::of(scenario);
     let rehearsal = Conduct {
+        programs,
         agreement_windows: windows.all,
         agreement_stride: windows.stride,
         skipped_windows: windows.chosen().saturating_sub(report.contacts_checked as usize),
@@ -87,11 +95,13 @@ fn hear(
     scenario: &Scenario,
     sources: Vec<Source>,
     rerun: &Rerun,
+    seen: Option<&mut Seen>,
 ) -> Result<(Auditor, Vec<Machine>, Conduct)> {
     let (synthetic, rerun) = (synthetic_answers(scenario), rerun.clone());
     let answer = Box::new(move |question: Question<'_>| {
         let Question { name, inputs, .. } = question;
-        synthetic(question).or_else(|| rerun.get()?.get(&(name.into(), inputs.into())).copied())
+        let again = rerun.get().and_then(|all| all.get(&(name.into(), inputs.into())).copied());
+        again.or_else(|| synthetic(question))
     });
     let (scale, manifests) = (Scale(scenario.time_scale), Manifests::default());
     let errors = sources.iter().flat_map(|it| &it.starts).filter_map(|(_, time)| time.as_ref());
@@ -124,6 +134,10 @@ fn hear(
     let starts = machines.iter().flat_map(|machine| &machine.starts);
     let logs = Vec::from_iter(starts.flat_map(|start| &start.failures));
     let failed_tasks = FailedTasks::of(scenario, &logs, evidence.iter().map(|it| &it.evidence));
+
+    if let Some(seen) = seen {
+        evidence.iter().for_each(|it| seen.note(&it.evidence));
+    }
 
     // Stable, because a log's entries can share a stamp.
     evidence.par_sort_by_key(|dated| dated.at_ns);
@@ -254,7 +268,7 @@ fn synthetic_answers(scenario: &Scenario) -> impl Fn(Question<'_>) -> Option<Has
     let (fleet, data_scale) = (scenario.fleet.clone(), scenario.data_scale);
     let bias = scenario.bias;
     move |task| {
-        let synthetic = fleet.kinds.get(task.kind)?.command.is_none();
+        let synthetic = fleet.kinds.get(task.kind)?.command.is_none() && !task.is_unsettled;
         let size = stored_size(bias.output_bytes(task.output_bytes), data_scale);
         synthetic.then(|| answer_hash(task.name, task.inputs, size))
     }
