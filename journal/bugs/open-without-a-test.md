@@ -5,6 +5,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **[A sole host with a stuck bit](sole-host-with-a-stuck-bit.md)** can have wrong bytes accepted for a flagged task.
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
+- **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **[Rescued copies fill a lander](seeds-that-still-fail.md#rescued-copies-fill-a-lander).** Only a swarm seed shows it. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.

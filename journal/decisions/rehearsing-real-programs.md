@@ -62,8 +62,27 @@ No other promise was broken. In the first run's late windows a thread had waited
 By `perf`, a task costs 17 ms of processor time: 12 for Python, nearly all in its start, 1.6 for the warden, and 3.5 for the node and the emulator. At the full sol's peak of 630 tasks a second that comes to 11 cores.
 So the scripts are plain Python, and there was no need for a language that starts faster.
 
+## Runs that ended well and should not have
+
+A model that had written none of this played nine tasks on three nodes. Each of these ended with "audit clean" and exit 0.
+
+| What was wrong | The rule now |
+| --- | --- |
+| A frame was edited after its put. The audit silently dropped what was built on it, and so passed a program that printed the time | A file that is not the one that was put is a failure of the audit, and all unchecked results are counted |
+| The plan read `9.png` and the folder had `9.txt`: 0 of 9 accepted | A kind of which no task was begun exits 1. Inputs that nothing produces get a warning, and no refusal, since a few samples for a large plan are a fair rehearsal |
+| A program varied, and `verify` kept it from being accepted | A flag with two different outputs exits 1, unless the scenario spoils results |
+| A program hung | The audit runs each task that was begun and never ended |
+
+For the hang, "still running past its runtime at the end" was the first idea. But 39% of the main job's runs overran on a loaded machine, so it would fail by chance.
+Waiting for the kind's time limit takes at least 10 minutes. So the audit allows the plan's `runtime`, unscaled, and 10 s for a start, and stops at the first failure.
+
+The audit now settles `when` and `optional` from its own results. Before, it skipped those tasks and all that was built on them, and never saw a result that should have been empty.
+It does so with its own reading of the rules, apart from the parser of findings.
+
+The tests played for a fixed 15 s, and a slow machine could have failed them. `SIGUSR1` lets them wait for a condition instead, and most now take about 3 s.
+
 ## Left open
 
-- A program that hangs for longer than the whole rehearsal, but within its time limit, reads as late and not as failed.
-- The audit does not settle gates, so it leaves out empty results and tasks with optional inputs. It leaves out editions too.
+- The audit leaves out editions. A fault in making one would pass, and only the count of unchecked results shows the gap.
+- A hang is not looked for in a gather that lacks an input, or in a task whose inputs were never accepted.
 - The faults that spoil results act only on stand-ins.

@@ -342,8 +342,8 @@ fn assert_ends((code, printed): (Option<i32>, String), expected: i32, words: &[&
     assert!(words.iter().all(|words| printed.contains(words)), "{printed}");
 }
 
-fn edit(scratch: &TempDir, file: &str, change: impl FnOnce(String) -> String) {
-    let path = scratch.path().join(file);
+fn edit(dir: impl AsRef<Path>, file: &str, change: impl FnOnce(String) -> String) {
+    let path = dir.as_ref().join(file);
     fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
 }
 
@@ -461,7 +461,9 @@ fn programs_and_files_that_cannot_be_played_are_refused_and_the_earlier_run_stay
         let earlier = ["fleet/.corvid-rehearsal", "fleet/nodes/lander/node.log"];
         let earlier = earlier.map(|file| scratch.path().join(file));
         fs::create_dir_all(earlier[1].with_file_name("")).unwrap();
-        earlier.iter().for_each(|file| fs::write(file, "").unwrap());
+        for file in &earlier {
+            fs::write(file, "").unwrap();
+        }
         let files = || walkdir::WalkDir::new(scratch.path()).into_iter().count();
         let before = files();
         let output = command.output().unwrap();
@@ -473,4 +475,15 @@ fn programs_and_files_that_cannot_be_played_are_refused_and_the_earlier_run_stay
     refused(|dir, _| fs::remove_file(dir.join("join")).unwrap(), "no node can run kind join");
     refused(|dir, _| fs::remove_dir_all(dir.join("app")).unwrap(), "the bundle of kind split");
     refused(|dir, _| fs::remove_dir_all(dir.join("frames/2")).unwrap(), "scenario.toml:9");
+    // These would fit if the disk were empty. The missing program keeps them off it in any case.
+    let as_large_as_the_disk = |dir: &Path, _: &mut Command| {
+        let disk = rustix::fs::statvfs(dir).unwrap();
+        let storage = format!("{} B", disk.f_blocks * disk.f_frsize / 3);
+        edit(dir, "fleet.toml", |fleet| fleet.replace("9 GB", &storage));
+        let more = "\n[[produce]]\nnode = 'lander'\nname = 'big/{1..9999}'\nsize = '400 GB'\n\
+                    from = '0s'\nto = '0s'";
+        edit(dir, "scenario.toml", |scenario| scenario + more);
+        fs::remove_file(dir.join("join")).unwrap();
+    };
+    refused(as_large_as_the_disk, "has room for");
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
@@ -32,6 +32,13 @@ pub struct Rotted {
     pub pack: PackId,
     /// The pack was still being filled.
     pub open: bool,
+}
+
+/// The room that removing a file or folder would free, as far as it can be read.
+pub(crate) fn room_taken(path: &Path) -> u64 {
+    let Ok(own) = fs::symlink_metadata(path) else { return 0 };
+    let entries = own.is_dir().then(|| fs::read_dir(path).ok()).flatten().into_iter().flatten();
+    512 * own.blocks() + entries.flatten().map(|entry| room_taken(&entry.path())).sum::<u64>()
 }
 
 pub(crate) fn remove(dir: &Path) -> Result<()> {

@@ -182,14 +182,15 @@ impl<'a> Rehearsal<'a> {
         let needed = raw.saturating_mul(2).min(storage) / data_scale;
         let dir = path::absolute(dir).at(dir)?;
         let disk = dir.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
-        let all = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
-        if needed > all {
+        let free = disk.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        let room = free.saturating_add(crate::disk::room_taken(&dir.join(crate::setup::NODES)));
+        if needed > room {
             return Err(Error::Unplayable(format!(
-                "two copies of the raw data take {}, and the disk of {} holds {}; give smaller \
+                "two copies of the raw data take {}, and the disk of {} has room for {}; give smaller \
                  files with a `scale`, or play it across machines",
                 show_size(needed),
                 dir.display(),
-                show_size(all)
+                show_size(room)
             )));
         }
         Ok(())

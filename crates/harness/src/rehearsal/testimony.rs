@@ -136,7 +136,9 @@ fn hear(
     let failed_tasks = FailedTasks::of(scenario, &logs, evidence.iter().map(|it| &it.evidence));
 
     if let Some(seen) = seen {
-        evidence.iter().for_each(|it| seen.note(&it.evidence));
+        for dated in &evidence {
+            seen.note(&dated.evidence);
+        }
     }
 
     // Stable, because a log's entries can share a stamp.
