@@ -107,6 +107,9 @@ The last row showed a blind spot. The default policy seldom runs a task twice, a
 were rare, so witnesses almost never had two hashes to choose from. Three cases in ten are now
 disputes: most nodes give wrong bytes, restart often, and run under a policy that repeats work.
 
+That did not last. As the core changed, the search for a seed that shows a second vote took two to over twelve minutes, by chance. The test now has one case that is written by hand, and takes
+30 ms: a faulty rover is restored between two runs, and both results reach one witness. So nothing shows that the random cases would find such a bug. The model check of terms covers the rule itself.
+
 ## Speed
 
 | scenario | processor time | memory | aim |

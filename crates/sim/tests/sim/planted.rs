@@ -1,8 +1,13 @@
-//! Each check catches a bug planted against it, on one of the seeds that pass without the bug.
+//! Each check catches a bug planted against it, in a case that passes without the bug.
 
+use corvid_audit::Report;
 use corvid_core::planted::Bug;
+use corvid_core::time::{MINUTE, SOL};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::swarm::{Case, FIRST_WIDE_SEED, Failure};
+use corvid_sim::{Script, Simulation};
 
+use crate::FAST;
 use crate::swarm::quickest;
 
 fn some_case_fails(bug: Bug, cases: &[Case], shows_it: impl Fn(Failure) -> bool) {
@@ -35,9 +40,45 @@ fn evicting_on_a_stale_count_is_caught() {
     is_caught(Bug::EvictOnStaleCount, "raw");
 }
 
+/// A rover gives one wrong result, and another after a restore. Each reaches a witness of its own, and then
+/// the third, which never hears of the first acceptance.
+fn two_results_for_one_witness() -> Report {
+    let plan = "witnesses = ['archive-{1..3}']\n[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw']\n\
+                runtime = '1m'\noutput_size = '1 kB'\ndeadline = '1d'\nnear = 'rover-1'";
+    let script = Script::new().rovers(1, "1 GB").nodes("archive", 3, "storage = '1 GB'\nslots = 0");
+    let mut world = script.submit("rover-1", plan).start();
+    let all @ [rover, first, shared, second] =
+        world.ids(["rover-1", "archive-1", "archive-2", "archive-3"]);
+    world.inject(rover, FaultKind::WrongResults { share: 1.0, lasting: SOL });
+    world.connect_all(&all[1..], FAST);
+    let meet = |world: &mut Simulation, witness| {
+        world.connect(rover, witness, FAST);
+        world.run_for(10 * MINUTE).unwrap();
+        world.cut(rover, witness);
+    };
+    meet(&mut world, first);
+    world.cut_all(&all);
+    world.keep_disk(rover);
+    let kept = world.now();
+    for witnesses in [[shared, first], [second, shared]] {
+        world.put_now(rover, "raw", 1).unwrap();
+        for witness in witnesses {
+            meet(&mut world, witness);
+        }
+        world.inject(rover, FaultKind::Rollback { lasting: MINUTE, age: world.now() - kept });
+        world.run_for(2 * MINUTE).unwrap();
+    }
+    world.stop()
+}
+
+/// Random cases seldom let a second vote decide anything, so this one is written by hand.
 #[test]
 fn voting_twice_is_caught() {
-    is_caught(Bug::VoteTwice, "accepted");
+    let sound = two_results_for_one_witness();
+    assert!(sound.is_clean() && sound.accepted == 1, "{sound}");
+    Bug::VoteTwice.plant();
+    let planted = two_results_for_one_witness();
+    assert!(planted.violations.accepted > 0, "{planted}");
 }
 
 #[test]
