@@ -14,6 +14,7 @@ use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::MINUTE;
 
 use crate::bench::{Bench, KIND, NODES};
+use crate::known_issues::{isolate, waiting};
 use crate::{block, plan};
 
 fn stages(bench: &Bench, plan: PlanId) -> Vec<Stage> {
@@ -752,4 +753,66 @@ fn a_failed_task_can_be_cancelled_and_one_retry_undoes_both() {
     retry(&mut bench, task);
     bench.slow_jobs = false;
     assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}
+
+/// Node 2 has just made a result, and three nodes that are cut off from it and the witnesses have each failed the task.
+fn result_beside_three_failures(holder: usize) -> (Bench, TaskId) {
+    let (mut bench, task) = waiting(0..3, holder);
+    (0..NODES).for_each(|node| isolate(&mut bench, node));
+    bench.slow_jobs = true;
+    bench.link_among(3..NODES);
+    bench.put(3, "raw/go", "go");
+    while bench.hosts[3].node.ledger().task(task).unwrap().failures().count() < 3 {
+        assert!(bench.run_until(|it| it.hosts[3..].iter().any(|host| !host.jobs.is_empty())));
+        assert!((3..NODES).any(|node| fail(&mut bench, node)));
+        bench.drain();
+    }
+    bench.put(2, "raw/go", "go");
+    assert!(bench.run_until(|bench| !bench.hosts[2].jobs.is_empty()));
+    bench.finish(2, false);
+    bench.slow_jobs = false;
+    (bench, task)
+}
+
+/// The task's stage two days after node 2 has deleted its result for raw data, and has met all others.
+fn stage_after_making_way(mut bench: Bench, task: TaskId) -> Stage {
+    let room = bench.hosts[2].node.inspect(bench.now).room_to_put("raw/large", 1);
+    bench.put_sized(2, "raw/large", "large", room).unwrap();
+    assert!(bench.hosts[2].node.locate("t/1").is_none());
+    bench.link_all();
+    bench.run_until(|_| false);
+    stages(&bench, task.plan)[0]
+}
+
+#[test]
+fn a_task_without_attempts_fails_once_its_result_has_made_way() {
+    let (bench, task) = result_beside_three_failures(0);
+    assert_eq!(stage_after_making_way(bench, task), Stage::Failed, "it stays local");
+}
+
+#[test]
+fn a_cancelled_task_is_cancelled_once_its_result_has_made_way() {
+    let (mut bench, task) = waiting(0..3, 2);
+    isolate(&mut bench, 2);
+    bench.put(2, "raw/go", "go");
+    assert!(bench.run_until(|bench| !bench.hosts[2].jobs.is_empty()));
+    bench.finish(2, false);
+    let tasks = std::iter::once(0..1).collect();
+    bench.command(2, Command::Order { plan: task.plan, tasks, order: Order::Cancel }).unwrap();
+    assert_eq!(stage_after_making_way(bench, task), Stage::Cancelled, "it stays local");
+}
+
+#[test]
+#[should_panic(expected = "it fails beside its sound result")]
+fn known_issue_a_result_on_its_way_outweighs_the_failures_of_a_later_claim() {
+    let (mut bench, task) = result_beside_three_failures(2);
+    bench.link_all();
+    // News is quicker than the result's bytes.
+    for _ in 0..10 {
+        let lanes = Vec::from_iter(bench.lanes.keys().copied());
+        while lanes.iter().filter(|&&(from, to)| bench.deliver(from, to)).count() > 0 {}
+        bench.wait(MINUTE);
+    }
+    let is_final = bench.run_until(|bench| bench.finals.contains(&task));
+    assert!(is_final, "it fails beside its sound result");
 }

@@ -59,8 +59,12 @@ impl WorkMut<'_> {
         self.end_stale_sales();
         let mut untimed = Vec::new();
         let overdue = self.overdue(&mut untimed);
-        let undone =
-            overdue.iter().filter(|it| it.cell.worth_claiming(it.block.verify, self.cx.attempts()));
+        let undone = overdue.iter().filter(|Overdue { cell, block, .. }| {
+            // Only a claim gives up on a lost result, so it is due even if no run will follow.
+            let may_be_lost =
+                self.has_unsaved_result(cell) && !cell.is_over() && !cell.is_given_up();
+            may_be_lost || cell.worth_claiming(block.verify, self.cx.attempts())
+        });
         let (orphans, found): (Vec<_>, Vec<_>) = undone.flat_map(|it| self.orphans(it)).unzip();
         let stranded: Vec<_> = overdue.iter().flat_map(|it| self.stranded(it)).collect();
         // A lease on a clock that was never heard of is timed from now.
@@ -95,6 +99,10 @@ impl WorkMut<'_> {
                 self.claim_lots(plan, tasks, runtime, epoch, claim.lease);
             }
         }
+    }
+
+    fn has_unsaved_result(&self, cell: &TaskCell) -> bool {
+        cell.results().any(|run| run.id.start.node == self.cx.me && !run.marks.has(Marks::SAVED))
     }
 
     /// A wide task is claimed as one that takes a single slot for longer.
@@ -329,10 +337,10 @@ impl WorkMut<'_> {
             |run: &Run| run.id.start.node == self.cx.me && !run.marks.has(Marks::SAVED);
         let on_agenda = mine
             && cell.needs_run(block.verify, self.cx.attempts())
-            && !cell.results().any(is_unsaved);
+            && !self.has_unsaved_result(cell);
         // Others wait for this node's unsaved result. If that is lost, it claims even a task that it must hand on.
         let can_run = self.work.can_run(self.cx, block);
-        if on_agenda || !(can_run || cell.results().any(is_unsaved)) {
+        if on_agenda || !(can_run || self.has_unsaved_result(cell)) {
             return Vec::new();
         }
         // A result of this node's that is not yet saved is worth running again only if it is lost.
