@@ -29,6 +29,8 @@ pub struct Options {
     pub unsure: BTreeMap<String, f64>,
     /// By the name of a kind whose runs give different bytes on sound nodes.
     pub varying: BTreeMap<String, Varying>,
+    /// What else goes into the bytes of the tasks whose names begin so.
+    pub stamps: Vec<(String, Stamp)>,
     /// By the name of a node whose processor is not number 0.
     pub processors: BTreeMap<String, u32>,
     pub mishaps: Mishaps,
@@ -67,6 +69,14 @@ pub struct Varying {
     pub by_processor: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stamp {
+    Random,
+    Host,
+    /// The number of whole spans that have passed, such as days.
+    Date(Millis),
+}
+
 /// What goes wrong in the post, each for a share of the letters. By default, nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Mishaps {
@@ -90,6 +100,7 @@ impl Default for Options {
             failing: BTreeMap::new(),
             unsure: BTreeMap::new(),
             varying: BTreeMap::new(),
+            stamps: Vec::new(),
             processors: BTreeMap::new(),
             mishaps: Mishaps::default(),
             longest_surviving_letter: u64::MAX,

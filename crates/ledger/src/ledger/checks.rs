@@ -67,11 +67,15 @@ pub struct Tally {
     pub calm: u16,
     /// When the earliest contradicted result was made.
     pub earliest: Option<Millis>,
+    /// When the latest one was made, until a later check bears out a result that is as old. Before
+    /// that, the date or an upgrade may be what made the difference.
+    pub unmatched: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    Agreed,
+    /// With a result that was made at this time, if that is known.
+    Agreed(Option<Millis>),
     /// The checker's own runs differed from each other.
     Wavered,
     /// They agreed with each other, and not with the result that was made at this time.
@@ -99,6 +103,17 @@ impl Tally {
         self.differed() > 0 && self.calm < CALM
     }
 
+    /// What counts once the maker has so many pardons. The checker's wavering was not forgiven.
+    fn after(self, pardons: u32) -> Option<Self> {
+        let Self { agreed, wavered, calm, .. } = self;
+        match self.pardons == pardons {
+            true => Some(self),
+            false => {
+                (wavered > 0).then(|| Self { pardons, agreed, wavered, calm, ..Self::default() })
+            }
+        }
+    }
+
     fn halve(&mut self, times: u32) {
         for count in [&mut self.agreed, &mut self.wavered, &mut self.contradicted] {
             *count = count.checked_shr(times).unwrap_or(0);
@@ -121,8 +136,15 @@ impl Sheet {
     }
 
     pub fn count(&mut self, (maker, pardons): (NodeId, u32), outcome: Outcome, now: Millis) {
-        self.tallies.retain(|&it, tally| it != maker || tally.pardons == pardons);
-        if outcome != Outcome::Agreed && !self.tallies.values().any(|it| it.is_open()) {
+        let known = self.tallies.remove(&maker).and_then(|it| it.after(pardons));
+        self.tallies.extend(known.map(|it| (maker, it)));
+        let agrees = matches!(outcome, Outcome::Agreed(_));
+        if let Outcome::Agreed(Some(made)) = outcome {
+            for tally in self.tallies.values_mut() {
+                tally.unmatched.take_if(|it| made <= *it);
+            }
+        }
+        if !agrees && !self.tallies.values().any(|it| it.is_open()) {
             self.count_from(now.max(self.from));
         }
         if self.tallies.len() >= MOST_MAKERS && !self.tallies.contains_key(&maker) {
@@ -133,13 +155,14 @@ impl Sheet {
         if tally.count() >= u32::from(u16::MAX) {
             tally.halve(1);
         }
-        tally.calm = if outcome == Outcome::Agreed { tally.calm.saturating_add(1) } else { 0 };
+        tally.calm = if agrees { tally.calm.saturating_add(1) } else { 0 };
         match outcome {
-            Outcome::Agreed => tally.agreed += 1,
+            Outcome::Agreed(_) => tally.agreed += 1,
             Outcome::Wavered => tally.wavered += 1,
             Outcome::Contradicted(made) => {
                 tally.contradicted += 1;
                 tally.earliest = Some(tally.earliest.map_or(made, |known| known.min(made)));
+                tally.unmatched = tally.unmatched.max(Some(made));
             }
         }
     }
@@ -206,7 +229,7 @@ mod tests {
         let mut card = Card::default();
         for k in 0..200 {
             for maker in 0..200 {
-                let outcome = if maker == 7 { Outcome::Wavered } else { Outcome::Agreed };
+                let outcome = if maker == 7 { Outcome::Wavered } else { Outcome::Agreed(None) };
                 card.sheet(format!("kind@{k}"), k).count((NodeId(maker), 0), outcome, k);
             }
         }

@@ -7,7 +7,7 @@ use corvid_core::ledger::trust::Ruling;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Options, Script, Simulation, Varying};
+use corvid_sim::{Options, Script, Simulation, Stamp, Varying};
 
 use crate::{FAST, Outcome, audited};
 
@@ -266,4 +266,93 @@ fn a_check_gives_way_to_urgent_work_and_keeps_to_the_budget() -> Outcome {
     world.run_for(2 * HOUR)?;
     assert_eq!(checks(&world), 1);
     Ok(())
+}
+
+/// Each rover has so many tasks under `r/N/` that only it and the lander may run, of five seconds each.
+fn shares(rovers: std::ops::RangeInclusive<u32>, count: u32) -> String {
+    let share = |r| {
+        let keys = format!("{ONE_OUTPUT}\nnear = 'rover-{r}'\nnodes = ['rover-{r}', 'lander-1']");
+        tasks(&format!("r/{r}"), count, &keys).replace("'1m'", "'5s'")
+    };
+    rovers.map(share).collect()
+}
+
+fn stamped(prefix: &str, stamp: Stamp) -> Options {
+    Options { stamps: vec![(prefix.into(), stamp)], ..Options::default() }
+}
+
+/// Nobody is faulty from now until then, and few results are flagged.
+fn does_no_harm(mut world: Simulation, until: Millis) -> Outcome {
+    world.wait_for(until - world.now(), |it| !faulty(it).is_empty())?;
+    assert_eq!(faulty(&world), []);
+    let report = world.stop();
+    assert!(report.accepted == report.tasks && report.flagged <= 10, "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_is_blamed_for_its_data_is_cleared_by_the_next_node_that_has_them() -> Outcome {
+    for (processor, busy_for) in [(0, MINUTE), (1, MINUTE), (0, 5 * HOUR), (1, 5 * HOUR)] {
+        let script = script().submit("lander-1", &shares(1..=4, 1000));
+        let processors = [("lander-1".into(), processor)].into();
+        let mut world = linked(script, Options { processors, ..stamped("r/1/", Stamp::Random) });
+        world.command(
+            HOME,
+            Command::Throttle { node: HOME, after: 0, slots: 0, lasting: busy_for },
+        )?;
+        world.run_until(busy_for + HOUR)?;
+        assert_eq!(view(&world, HOME).varying_kinds().len(), 1, "{processor}, {busy_for}");
+        does_no_harm(world, SOL)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_kind_that_stamps_the_host_s_name_does_no_harm() -> Outcome {
+    let script = script().submit("lander-1", &shares(1..=4, 2000));
+    does_no_harm(linked(script, stamped("r/", Stamp::Host)), SOL)
+}
+
+#[test]
+fn a_rover_whose_results_are_from_before_midnight_is_not_blamed_for_the_date() -> Outcome {
+    let later = "[[submit]]\nat = '6h'\nnode = 'lander-1'\nplan = 'later.toml'";
+    let script = script().submit("lander-1", &shares(1..=1, 3000)).with(later);
+    let script = script.file("later.toml", &format!("name = 'later'\n{}", shares(2..=4, 1000)));
+    let mut world = linked(script, stamped("r/", Stamp::Date(6 * HOUR)));
+    world.run_until(MINUTE)?;
+    world.command(HOME, Command::Throttle { node: HOME, after: 0, slots: 0, lasting: 7 * HOUR })?;
+    does_no_harm(world, 12 * HOUR - MINUTE)
+}
+
+#[test]
+fn a_check_that_no_sol_s_budget_pays_for_is_not_begun() -> Outcome {
+    let keys = "storage = '64 GB'\nslots = 1\nslot_hours = 2
+        [kind.long]\ncommand = ['dem', '{checkpoint}', '{output}']\nsuspendable = true";
+    let plan = tasks("t", 49, ONE_OUTPUT) + &tasks("u", 1, ONE_OUTPUT).replace("'1m'", "'9h'");
+    let plan = plan.replace("'work'", "'long'").replace("2 sol", "20 sol");
+    let plan = plan.replace("runtime", "nodes = ['rover-1']\nruntime");
+    let mut world =
+        Script::new().nodes("rover", 1, keys).landers(1).submit("rover-1", &plan).start();
+    world.connect_all(&NODES[..2], FAST);
+    world.run_until(9 * SOL)?;
+    let report = audited(world);
+    assert!(report.on_time == 50 && report.check_slot_s <= 7200.0, "{report}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "no verdict")]
+fn two_faulty_nodes_of_five_are_found() {
+    let mut world = with_fault(spoils(0.5), 4000, ONE_OUTPUT);
+    world.inject(NodeId(1), spoils(0.5));
+    assert!(world.wait_for(SOL, |it| !faulty(it).is_empty()).unwrap(), "no verdict");
+}
+
+#[test]
+#[should_panic(expected = "no verdict")]
+fn a_stuck_bit_is_found_on_a_node_whose_runs_are_unsure() {
+    let options = Options { unsure: [("rover-1".into(), 0.0)].into(), ..Options::default() };
+    let mut world = linked(script().submit("lander-1", &shares(1..=4, 3000)), options);
+    world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
+    await_verdict(&mut world, SOL).unwrap();
 }

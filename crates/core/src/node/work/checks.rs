@@ -197,7 +197,10 @@ impl WorkMut<'_> {
         let is_settled = wrong.is_empty() || check.given.contains(&hashes);
         let first_made = wrong.iter().map(|it| it.made.unwrap_or(now)).min();
         match (check.given.len(), first_made) {
-            (0, None) => self.count_check(&kind, maker, Outcome::Agreed),
+            (0, None) => {
+                let made = check.expected.iter().flatten().filter_map(|it| it.made).max();
+                self.count_check(&kind, maker, Outcome::Agreed(made))
+            }
             (1, Some(at)) if is_settled => {
                 self.count_check(&kind, maker, Outcome::Contradicted(at))
             }
@@ -226,9 +229,9 @@ impl WorkMut<'_> {
         let is_first = sheet.tallies.is_empty();
         sheet.count((maker, pardons), outcome, now);
         (checks.untold, checks.is_card_stale) = (checks.untold + 1, true);
-        let differs = outcome != Outcome::Agreed && !is_excused;
+        let differs = !matches!(outcome, Outcome::Agreed(_)) && !is_excused;
         checks.card.calm = match outcome {
-            Outcome::Agreed => checks.card.calm.saturating_add(is_proof.into()),
+            Outcome::Agreed(_) => checks.card.calm.saturating_add(is_proof.into()),
             _ if differs => 0,
             _ => checks.card.calm,
         };
@@ -244,6 +247,7 @@ impl WorkMut<'_> {
         let theirs = self.cx.ledger.card(maker).map(|it| it.value.processor);
         let has = |how| checks.variations.contains(&(kind.into(), how));
         checks.varies_here(kind)
+            || has(Variation::Data(maker))
             || theirs.is_some_and(|it| has(Variation::Runs(it)))
             || has(Variation::Processors) && theirs != Some(checks.card.processor)
     }

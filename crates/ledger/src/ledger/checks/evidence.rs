@@ -16,6 +16,8 @@ use crate::time::{Millis, SOL};
 const LUCK: f64 = 1e-6;
 /// The same if one node alone contradicts it, since that may be the faulty one.
 const LONE_LUCK: f64 = 1e-9;
+/// A checker's wavering is put down to one node's data if luck explains it less often than this.
+const DATA_LUCK: f64 = 0.01;
 /// What it made this long before its first known wrong run is in doubt too.
 pub const LOOK_BACK: Millis = SOL;
 /// Nothing more is learned from a node's checks once so many have differed.
@@ -36,6 +38,8 @@ pub enum Variation {
     /// Between runs, on nodes with this processor.
     Runs(u32),
     Processors,
+    /// Between runs of the tasks that fell to this node, wherever they are run.
+    Data(NodeId),
 }
 
 /// Results of which more checks would settle a question.
@@ -120,15 +124,18 @@ impl<'a> Evidence<'a> {
             let is_current =
                 card.pardons == pardons(checker) && now.saturating_sub(card.written) < CARD_LIFE;
             for (kind, sheet) in card.kinds.iter().filter(|_| is_current) {
-                let tallies = sheet.tallies.iter().filter(|(it, t)| t.pardons == pardons(**it));
-                let found = tallies.map(|(&maker, &tally)| Pair { checker, maker, tally, sheet });
+                let found = sheet.tallies.iter().filter_map(|(&maker, tally)| {
+                    Some(Pair { checker, maker, tally: tally.after(pardons(maker))?, sheet })
+                });
                 pairs.entry(&**kind).or_default().extend(found);
             }
         }
         let faulty = fleet.ids().filter(|&it| ledger.fault(it).is_some()).collect();
         let mut it = Self { ledger, fleet, cards, faulty, pairs, variations: BTreeSet::new() };
         let of_kind = |&kind| it.variations_of(kind).into_iter().map(move |how| (kind, how));
-        it.variations = it.pairs.keys().flat_map(of_kind).collect();
+        let of_data = |&kind| it.unsteady_data(kind).map(move |it| (kind, Variation::Data(it)));
+        let kinds = it.pairs.keys();
+        it.variations = kinds.clone().flat_map(of_kind).chain(kinds.flat_map(of_data)).collect();
         it
     }
 
@@ -225,11 +232,31 @@ impl<'a> Evidence<'a> {
         classes.into_keys().map(Variation::Runs).collect()
     }
 
-    /// Whether runs of the kind on these two nodes, which may be one, are known to differ anyway.
-    fn varies(&self, kind: &str, a: NodeId, b: NodeId) -> bool {
+    /// The nodes on whose results, far more than on others, a sound checker wavers.
+    fn unsteady_data(&self, kind: &'a str) -> impl Iterator<Item = NodeId> {
+        let is_unsteady = move |it: &Pair<'_>| {
+            let own = Sample::of([*it].into_iter(), |it| it.wavered);
+            own.bad >= SEVERAL
+                && it.checker != it.maker
+                && !self.faulty.contains(&it.checker)
+                && own.luck_beside(self.wavering_elsewhere(kind, *it)) < DATA_LUCK
+        };
+        self.pairs(kind).filter(is_unsteady).map(|it| it.maker)
+    }
+
+    /// How the same checker has wavered on other nodes' results.
+    fn wavering_elsewhere(&self, kind: &'a str, pair: Pair<'_>) -> Sample {
+        let is_other = |it: &Pair<'_>| it.checker == pair.checker && it.maker != pair.maker;
+        Sample::of(self.pairs(kind).filter(is_other), |it| it.wavered)
+    }
+
+    /// Whether such checks of the kind are known to differ anyway.
+    fn varies(&self, kind: &str, checker: NodeId, maker: NodeId) -> bool {
         let has = |how| self.variations.contains(&(kind, how));
-        [a, b].into_iter().filter_map(|it| self.processor(it)).any(|it| has(Variation::Runs(it)))
-            || has(Variation::Processors) && !self.are_alike(a, b)
+        let mut processors = [checker, maker].into_iter().filter_map(|it| self.processor(it));
+        processors.any(|it| has(Variation::Runs(it)))
+            || has(Variation::Processors) && !self.are_alike(checker, maker)
+            || has(Variation::Data(maker))
     }
 
     /// The pairs in which a difference would mean something.
@@ -239,6 +266,18 @@ impl<'a> Evidence<'a> {
 
     fn wavering(&self, kind: &'a str, node: NodeId) -> Sample {
         Sample::of(self.telling(kind).filter(|it| it.checker == node), |it| it.wavered)
+    }
+
+    /// The same, without results on which a second node has wavered too.
+    fn lone_wavering(&self, kind: &'a str, node: NodeId) -> Sample {
+        let seconds = |it: &Pair<'_>| {
+            it.tally.wavered > 0
+                && it.checker != node
+                && (it.checker == it.maker || !self.faulty.contains(&it.checker))
+        };
+        let shared = BTreeSet::from_iter(self.telling(kind).filter(seconds).map(|it| it.maker));
+        let own = self.telling(kind).filter(|it| it.checker == node && !shared.contains(&it.maker));
+        Sample::of(own, |it| it.wavered)
     }
 
     /// How the node's likes have wavered since its question arose.
@@ -271,10 +310,30 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether a kind has so clean a record that a difference in this node's result is not its doing.
+    /// What follows the first few waits for a verdict, since the date can change them all at once.
     pub fn is_steady(&self, kind: &str, maker: NodeId) -> bool {
+        let own = self.sound_pairs(kind).filter(|it| it.maker == maker);
         let others = self.sound_pairs(kind).filter(|it| it.maker != maker && it.checker != maker);
         others.clone().all(|it| it.tally.differed() == 0)
             && Sample::of(others, |_| 0).all >= SECOND_OPINION / 2
+            && Sample::of(own, |it| it.contradicted).bad < SEVERAL
+    }
+
+    /// The faulty nodes against which nothing stands but wavering that their data explain.
+    pub fn wrongly_blamed(&self) -> BTreeSet<NodeId> {
+        let is_against = |it: Pair<'_>, node| {
+            it.checker == node && it.tally.wavered > 0
+                || it.maker == node && it.tally.contradicted > 0
+        };
+        let cleared = |&(kind, how): &(&str, Variation)| {
+            let Variation::Data(node) = how else { return None };
+            let mut telling = self.pairs.keys().flat_map(|kind| self.telling(kind));
+            (self.ledger.trust(node).verdict.fault.is_some()
+                && self.pairs(kind).any(|it| it.checker == node && it.tally.wavered > 0)
+                && !telling.any(|it| is_against(it, node)))
+            .then_some(node)
+        };
+        self.variations.iter().filter_map(cleared).collect()
     }
 
     /// Those that are shown to be faulty, also if that is known.
@@ -292,12 +351,13 @@ impl<'a> Evidence<'a> {
         let (mut by_itself, mut by_others, mut wavered) = (1.0, 1.0, 0);
         let (mut accusers, mut first) = (BTreeSet::new(), now);
         for &kind in self.pairs.keys() {
-            let own = self.wavering(kind, node);
+            let own = self.lone_wavering(kind, node);
             if own.bad > 0 {
                 by_itself *= own.luck_beside(self.controls_of_wavering(kind, node));
                 wavered += own.bad;
             }
-            for pair in self.contradictions(kind).filter(|it| it.maker == node) {
+            let counts = |it: &Pair<'_>| it.maker == node && it.tally.unmatched.is_none();
+            for pair in self.contradictions(kind).filter(counts) {
                 let own = Sample::of([pair].into_iter(), |it| it.contradicted);
                 by_others *= own.luck_beside(self.controls_of_contradiction(kind, pair));
                 accusers.insert(pair.checker);
@@ -340,10 +400,33 @@ impl<'a> Evidence<'a> {
             if doubts_itself && !self.varies(kind, me, me) {
                 want(Some(me), 0);
             }
+            let mine = |maker| self.pairs(kind).find(|it| (it.checker, it.maker) == (me, maker));
+            let fresh = |maker, from| {
+                mine(maker).filter(|it| it.sheet.from >= from || it.sheet.has_differed())
+            };
+            // Only a second node on the same results, and then on others, tells a node from its data.
+            for it in self.pairs(kind).filter(|it| it.tally.wavered > 0 && it.maker != me) {
+                if self.varies(kind, it.maker, it.maker) {
+                    continue;
+                }
+                let from = it.sheet.from;
+                let tally = fresh(it.maker, from).map_or_else(Tally::default, |it| it.tally);
+                if it.checker == it.maker
+                    && it.tally.is_open()
+                    && self.ledger.trust(it.maker).ruling() == Ruling::Judged
+                    && tally.differed() < CONTROLS
+                    && tally.count() < SECOND_OPINION
+                {
+                    want(Some(it.maker), from);
+                }
+                let enough = (2 * tally.count() + CONTROLS).min(CALM.into());
+                if it.checker == me && self.wavering_elsewhere(kind, it).all < enough {
+                    want(None, from);
+                }
+            }
             if let Some(from) = self.lacks_controls(kind, me) {
                 want(None, from);
             }
-            let mine = |maker| self.pairs(kind).find(|it| (it.checker, it.maker) == (me, maker));
             let open = self.contradictions(kind).filter(|it| it.tally.is_open());
             let sides = open
                 .filter(|it| self.is_in_question(it.maker))
@@ -352,14 +435,15 @@ impl<'a> Evidence<'a> {
                 if side == me || self.varies(kind, me, side) {
                     continue;
                 }
-                let pair = mine(side).filter(|it| it.sheet.from >= from || it.sheet.has_differed());
+                let pair = fresh(side, from);
                 let tally = pair.map_or_else(Tally::default, |it| it.tally);
                 if tally.differed() < ENOUGH && (tally.is_open() || tally.count() < SECOND_OPINION)
                 {
                     want(Some(side), from);
                 }
+                let least = if tally.unmatched.is_some() { SECOND_OPINION } else { CONTROLS };
                 if let Some(pair) = pair.filter(|it| it.tally.contradicted > 0)
-                    && self.controls_of_contradiction(kind, pair).all < 2 * tally.count() + CONTROLS
+                    && self.controls_of_contradiction(kind, pair).all < 2 * tally.count() + least
                 {
                     want(None, from);
                 }

@@ -74,12 +74,17 @@ impl WorkMut<'_> {
         let evidence = Evidence::new(&self.cx.ledger, &self.cx.fleet, now);
         let variations = BTreeSet::from_iter(evidence.variations().map(|(k, how)| (k.into(), how)));
         let (faults, wanted) = (Vec::from_iter(evidence.faults(now)), evidence.wanted_of(me));
+        let cleared = evidence.wrongly_blamed();
         for (node, fault) in faults {
             let known = self.cx.ledger.trust(node).verdict;
             if known.fault.is_none() {
                 self.cx.notice(Notice::Faulty(node));
             }
             self.give_verdict(node, Verdict { fault: Some(fault), ..known });
+        }
+        for node in cleared {
+            self.pardon(node);
+            self.cx.notice(Notice::Trusted(node));
         }
         let checks = &mut self.work.checks;
         let is_new = |kind: &&String| checks.variations.iter().all(|(it, _)| it != *kind);

@@ -31,7 +31,7 @@ impl WorkMut<'_> {
                 || (is_idle
                     || check.patient_until <= self.cx.now && !self.has_urgent_work(check.task))
                     && self.work.slots.occupancy.fits(self.share_of(check.task), room)
-                    && self.curfew(check.task).is_none()
+                    && self.can_finish_check(check.task)
                     && (check.purpose == Purpose::Routine || self.has_budget_to_spare())
         };
         let place = checks.due.iter().position(may_start);
@@ -40,6 +40,12 @@ impl WorkMut<'_> {
         };
         self.launch_check(check);
         true
+    }
+
+    /// A check is never suspended, and a restart ends it.
+    fn can_finish_check(&self, task: TaskId) -> bool {
+        let block = self.plans[&task.plan].plan.block(task.index);
+        self.work.curfew_of_run(self.cx, block, || false).is_none()
     }
 
     fn has_urgent_work(&self, task: TaskId) -> bool {
@@ -60,11 +66,14 @@ impl WorkMut<'_> {
         self.sources_of_check(task, run).is_some()
     }
 
-    /// The inputs that the run had, if this node has them all and can run the task.
+    /// The inputs that the run had, if this node has them all and can run the task in one go.
     fn sources_of_check(&self, task: TaskId, run: RunId) -> Option<(Sources, Lineage)> {
         let known = self.plans.get(&task.plan)?;
         let block = known.plan.block(task.index);
-        if !self.work.is_able(self.cx, block) {
+        let cores = block.demand(&self.cx.fleet).cores();
+        let longest = self.cx.fleet.power.of(self.cx.me).longest_run(cores);
+        let runtime = self.local_runtime(self.cx.ledger.expected(block).runtime);
+        if !self.work.is_able(self.cx, block) || longest.is_some_and(|it| it < runtime) {
             return None;
         }
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();

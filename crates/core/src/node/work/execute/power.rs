@@ -92,6 +92,15 @@ impl Work {
 
     /// What would cut a task of the block short if it started now.
     pub fn curfew(&self, cx: &Context, block: &Block) -> Option<Curfew> {
+        self.curfew_of_run(cx, block, || cx.keeps_checkpoints(block))
+    }
+
+    pub(super) fn curfew_of_run(
+        &self,
+        cx: &Context,
+        block: &Block,
+        can_go_on_later: impl FnOnce() -> bool,
+    ) -> Option<Curfew> {
         let rhythm = cx.fleet.power.of(cx.me);
         rhythm.longest_run(1)?;
         let cores = block.demand(&cx.fleet).cores();
@@ -99,7 +108,7 @@ impl Work {
         // Whatever has been learned of its runtime, a host must try it when it has the most to give.
         let longest = rhythm.longest_run(cores)?;
         let most = longest - LEEWAY.min(longest / 2);
-        let needed = if cx.keeps_checkpoints(block) { 1 } else { runtime.min(most).max(1) };
+        let needed = if can_go_on_later() { 1 } else { runtime.min(most).max(1) };
         let promised = self.slots.occupancy.occupants(cx.now);
         let promised = promised.filter(|(id, _)| !self.slots.jobs[id].keeps_checkpoints);
         let promised: Millis = promised.map(|(_, job)| job.left * u64::from(job.width)).sum();
