@@ -73,7 +73,13 @@ fn evidence(kinds: &[KindChecks]) -> String {
 pub fn varying(node: &Inspector) -> Vec<Varying> {
     let describe = |corvid_core::node::inspect::Varying { kind, how, difference }| {
         let by_processor = how == Variation::Processors;
-        let between = if by_processor { "processors or thread counts" } else { "runs" };
+        let between = match how {
+            Variation::Runs(_) | Variation::Data(_) => "runs".into(),
+            Variation::Processors => "processors or thread counts".into(),
+            Variation::Host(id) => {
+                format!("{}, which may be faulty, and other nodes", view::node_name(node, id))
+            }
+        };
         let example = difference.as_ref().map_or(String::new(), |it| format!(", as in {it}"));
         let text = format!(
             "the bytes of kind {kind} differ between {between}{example}; so checks may miss its \

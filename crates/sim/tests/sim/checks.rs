@@ -284,7 +284,7 @@ fn stamped(prefix: &str, stamp: Stamp) -> Options {
 /// Nobody is faulty from now until then, and few results are flagged.
 fn does_no_harm(mut world: Simulation, until: Millis) -> Outcome {
     world.wait_for(until - world.now(), |it| !faulty(it).is_empty())?;
-    assert_eq!(faulty(&world), []);
+    assert_eq!(faulty(&world), [], "a sound node is blamed");
     let report = world.stop();
     assert!(report.accepted == report.tasks && report.flagged <= 10, "{report}");
     Ok(())
@@ -310,7 +310,25 @@ fn a_rover_that_is_blamed_for_its_data_is_cleared_by_the_next_node_that_has_them
 #[test]
 fn a_kind_that_stamps_the_host_s_name_does_no_harm() -> Outcome {
     let script = script().submit("lander-1", &shares(1..=4, 2000));
-    does_no_harm(linked(script, stamped("r/", Stamp::Host)), SOL)
+    let mut world = linked(script, stamped("r/", Stamp::Host));
+    world.run_until(12 * HOUR)?;
+    assert_eq!(view(&world, HOME).varying_kinds()[0].how, Variation::Host(HOME));
+    does_no_harm(world, SOL)
+}
+
+#[test]
+#[should_panic(expected = "a sound node is blamed")]
+fn a_host_s_name_in_one_rover_s_tasks_does_no_harm() {
+    let script = script().submit("lander-1", &shares(1..=4, 2500));
+    does_no_harm(linked(script, stamped("r/1/", Stamp::Host)), SOL).unwrap();
+}
+
+#[test]
+fn a_checker_s_passing_fault_convicts_nobody_else() -> Outcome {
+    let mut world = linked(script().submit("lander-1", &shares(1..=4, 2500)), Options::default());
+    world.run_for(HOUR)?;
+    world.inject(HOME, FaultKind::StuckBit { share: 1.0, lasting: 40 * MINUTE });
+    does_no_harm(world, 8 * HOUR)
 }
 
 #[test]

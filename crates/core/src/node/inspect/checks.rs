@@ -57,11 +57,13 @@ impl Inspector<'_> {
 
     pub fn varying_kinds(&self) -> Vec<Varying> {
         let evidence = self.evidence();
-        let mut all = Vec::from_iter(evidence.variations().map(|(kind, how)| Varying {
+        let found = evidence.variations().chain(evidence.standoffs());
+        let mut all = Vec::from_iter(found.map(|(kind, how)| Varying {
             kind: kind.into(),
             how,
             difference: evidence.difference(kind).map(Into::into),
         }));
+        all.sort_by(|a, b| a.kind.cmp(&b.kind));
         all.dedup_by(|a, b| a.kind == b.kind);
         all
     }

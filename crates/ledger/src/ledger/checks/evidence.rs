@@ -40,6 +40,8 @@ pub enum Variation {
     Processors,
     /// Between runs of the tasks that fell to this node, wherever they are run.
     Data(NodeId),
+    /// Between this node and several others. It may be faulty, so this excuses nothing.
+    Host(NodeId),
 }
 
 /// Results of which more checks would settle a question.
@@ -141,6 +143,18 @@ impl<'a> Evidence<'a> {
 
     pub fn variations(&self) -> impl Iterator<Item = (&'a str, Variation)> {
         self.variations.iter().copied()
+    }
+
+    /// The kinds in which a checker contradicts several nodes, though nobody is shown to be at fault.
+    pub fn standoffs(&self) -> impl Iterator<Item = (&'a str, Variation)> {
+        self.pairs.keys().filter_map(|&kind| {
+            let is_open = |it: &Pair<'_>| {
+                u32::from(it.tally.contradicted) >= SEVERAL && !self.faulty.contains(&it.maker)
+            };
+            let checkers = Vec::from_iter(self.contradictions(kind).filter(is_open));
+            let twice = checkers.windows(2).find(|it| it[0].checker == it[1].checker)?;
+            Some((kind, Variation::Host(twice[0].checker)))
+        })
     }
 
     /// Where a node that is not faulty saw the kind's bytes differ.

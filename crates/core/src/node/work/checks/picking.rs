@@ -135,6 +135,7 @@ impl WorkMut<'_> {
 
     fn pick_wanted(&mut self, effort: &mut u64) {
         let (me, wanted) = (self.cx.me, self.work.checks.wanted.clone());
+        let before = self.work.checks.due.len();
         for Wanted { kind, maker, .. } in &wanted {
             let is_suspect = |node| {
                 self.work.checks.is_faulty(node)
@@ -146,6 +147,8 @@ impl WorkMut<'_> {
                 self.add_check(it, Purpose::Inquiry, patience);
             }
         }
+        // A passing fault of this node must hit a suspect's results and their controls alike.
+        self.work.checks.due.make_contiguous()[before..].sort_by_key(|it| digest_of(&it.task));
     }
 
     fn pick_for_probation(&mut self, effort: &mut u64) {
