@@ -363,7 +363,7 @@ impl<'a> Evidence<'a> {
 
     fn fault_of(&self, node: NodeId, now: Millis) -> Option<Fault> {
         let (mut by_itself, mut by_others, mut wavered) = (1.0, 1.0, 0);
-        let (mut accusers, mut first) = (BTreeSet::new(), now);
+        let (mut accusers, mut others_contradicted, mut first) = (BTreeSet::new(), 0, now);
         for &kind in self.pairs.keys() {
             let own = self.lone_wavering(kind, node);
             if own.bad > 0 {
@@ -373,7 +373,9 @@ impl<'a> Evidence<'a> {
             let counts = |it: &Pair<'_>| it.maker == node && it.tally.unmatched.is_none();
             for pair in self.contradictions(kind).filter(counts) {
                 let own = Sample::of([pair].into_iter(), |it| it.contradicted);
-                by_others *= own.luck_beside(self.controls_of_contradiction(kind, pair));
+                let controls = self.controls_of_contradiction(kind, pair);
+                by_others *= own.luck_beside(controls);
+                others_contradicted += controls.bad;
                 accusers.insert(pair.checker);
             }
             let about = self.telling(kind).filter(|it| it.maker == node && it.tally.differed() > 0);
@@ -381,11 +383,15 @@ impl<'a> Evidence<'a> {
                 about.map(|it| it.tally.earliest.unwrap_or(it.sheet.from)).fold(first, Ord::min);
         }
         let (since, wavers) = (first.saturating_sub(LOOK_BACK), wavered >= SEVERAL);
-        let luck = if accusers.len() > 1 { LUCK } else { LONE_LUCK };
+        let is_accused = match accusers.len() {
+            2.. => by_others < LUCK,
+            // One that contradicts others too is the likelier to be at fault.
+            _ => by_others < LONE_LUCK && others_contradicted < SEVERAL,
+        };
         match self.ledger.trust(node) {
             trust if trust.ruling() == Ruling::Trusted => None,
             trust if let Some(known) = trust.verdict.fault => Some(Fault { wavers, ..known }),
-            _ if by_itself < LUCK || by_others < luck => Some(Fault { found: now, since, wavers }),
+            _ if by_itself < LUCK || is_accused => Some(Fault { found: now, since, wavers }),
             _ => None,
         }
     }
