@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::evidence::{Evidence, LOOK_BACK, Variation, Wanted};
+pub use self::evidence::{ENOUGH, Evidence, LOOK_BACK, Makers, Variation, Wanted};
 use super::runs::Shared;
 use super::values::Latest;
 use super::{Ledger, Shard, ShardKey};

@@ -313,6 +313,9 @@ fn a_kind_that_stamps_the_host_s_name_does_no_harm() -> Outcome {
     let mut world = linked(script, stamped("r/", Stamp::Host));
     world.run_until(12 * HOUR)?;
     assert_eq!(view(&world, HOME).varying_kinds()[0].how, Variation::Host(HOME));
+    let checks: u32 =
+        view(&world, HOME).checks().values().map(|it| it[0].agreed + it[0].differed).sum();
+    assert!(checks < 600, "{checks} checks");
     does_no_harm(world, SOL)
 }
 

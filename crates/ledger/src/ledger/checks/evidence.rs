@@ -21,7 +21,7 @@ const DATA_LUCK: f64 = 0.01;
 /// What it made this long before its first known wrong run is in doubt too.
 pub const LOOK_BACK: Millis = SOL;
 /// Nothing more is learned from a node's checks once so many have differed.
-const ENOUGH: u32 = 24;
+pub const ENOUGH: u32 = 24;
 /// One or two differences may be a stray particle's.
 const SEVERAL: u32 = 3;
 /// A kind varies if it differs on one in this many like nodes, and at least two.
@@ -48,10 +48,18 @@ pub enum Variation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wanted {
     pub kind: String,
-    /// With `None`, any but the suspects'.
-    pub maker: Option<NodeId>,
+    pub makers: Makers,
     /// When the question arose.
     pub from: Millis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Makers {
+    Only(NodeId),
+    /// Any but the suspects.
+    Any,
+    /// Of those, the ones that are like this node, other than the checker.
+    Like(NodeId),
 }
 
 /// What one node found of one node's results.
@@ -416,9 +424,9 @@ impl<'a> Evidence<'a> {
             && (1..ENOUGH).contains(&wavered.max(contradicted))
             && self.cards[&me].calm < CALM;
         for &kind in self.pairs.keys().filter(|_| !self.faulty.contains(&me)) {
-            let mut want = |maker, from| wanted.push(Wanted { kind: kind.into(), maker, from });
+            let mut want = |makers, from| wanted.push(Wanted { kind: kind.into(), makers, from });
             if doubts_itself && !self.varies(kind, me, me) {
-                want(Some(me), 0);
+                want(Makers::Only(me), 0);
             }
             let mine = |maker| self.pairs(kind).find(|it| (it.checker, it.maker) == (me, maker));
             let fresh = |maker, from| {
@@ -437,15 +445,15 @@ impl<'a> Evidence<'a> {
                     && tally.differed() < CONTROLS
                     && tally.count() < SECOND_OPINION
                 {
-                    want(Some(it.maker), from);
+                    want(Makers::Only(it.maker), from);
                 }
                 let enough = (2 * tally.count() + CONTROLS).min(CALM.into());
                 if it.checker == me && self.wavering_elsewhere(kind, it).all < enough {
-                    want(None, from);
+                    want(Makers::Any, from);
                 }
             }
             if let Some(from) = self.lacks_controls(kind, me) {
-                want(None, from);
+                want(Makers::Any, from);
             }
             let open = self.contradictions(kind).filter(|it| it.tally.is_open());
             let sides = open
@@ -459,13 +467,13 @@ impl<'a> Evidence<'a> {
                 let tally = pair.map_or_else(Tally::default, |it| it.tally);
                 if tally.differed() < ENOUGH && (tally.is_open() || tally.count() < SECOND_OPINION)
                 {
-                    want(Some(side), from);
+                    want(Makers::Only(side), from);
                 }
                 let least = if tally.unmatched.is_some() { SECOND_OPINION } else { CONTROLS };
                 if let Some(pair) = pair.filter(|it| it.tally.contradicted > 0)
                     && self.controls_of_contradiction(kind, pair).all < 2 * tally.count() + least
                 {
-                    want(None, from);
+                    want(Makers::Like(side), from);
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Check, Purpose};
 use crate::ids::{NodeId, RunId, TaskId};
-use crate::ledger::checks::{Wanted, kind_of};
+use crate::ledger::checks::{ENOUGH, Makers, Wanted, kind_of};
 use crate::ledger::runs::digest_of;
 use crate::ledger::trust::Ruling;
 use crate::node::access::WorkMut;
@@ -136,13 +136,24 @@ impl WorkMut<'_> {
     fn pick_wanted(&mut self, effort: &mut u64) {
         let (me, wanted) = (self.cx.me, self.work.checks.wanted.clone());
         let before = self.work.checks.due.len();
-        for Wanted { kind, maker, .. } in &wanted {
+        for &Wanted { ref kind, makers, .. } in &wanted {
+            let checks = &self.work.checks;
             let is_suspect = |node| {
-                self.work.checks.is_faulty(node)
-                    || node != me && wanted.iter().any(|it| it.maker == Some(node))
+                let tally = checks.card.kinds.get(kind).and_then(|it| it.tallies.get(&node));
+                checks.is_faulty(node)
+                    || node != me
+                        && (wanted.iter().any(|it| it.makers == Makers::Only(node))
+                            || tally.is_some_and(|it| it.differed() >= ENOUGH))
             };
-            let suits = |node| maker.map_or_else(|| !is_suspect(node), |it| it == node);
-            let patience = if *maker == Some(me) { 0 } else { HELPING_PATIENCE };
+            let processor = |node| self.cx.ledger.card(node).map(|it| it.value.processor);
+            let suits = |node| match makers {
+                Makers::Only(it) => it == node,
+                Makers::Any => !is_suspect(node),
+                Makers::Like(it) => {
+                    node != me && !is_suspect(node) && processor(node) == processor(it)
+                }
+            };
+            let patience = if makers == Makers::Only(me) { 0 } else { HELPING_PATIENCE };
             for it in self.pick(suits, Some(kind), A_LOOK, effort) {
                 self.add_check(it, Purpose::Inquiry, patience);
             }
