@@ -22,8 +22,18 @@ that arrive. It picks only results whose inputs it has, so a check needs no toke
 
 ## Results
 
-These are simulated sols at the brief's size, by `python3 -m bench.bad_rover`. Nothing was tuned on these seeds but the last change below.
-They were run with one check of another node for each 400 arrivals, and the stuck bit needed two accusers.
+These are simulated sols at the brief's size, by `python3 -m bench.bad_rover`, on the new seed 9207. They predate [the tester's fixes](#what-harmed-sound-fleets).
+
+| Fault | On time | Checks' hours, and what they add to slot time | Wrong, with dependents | Tasks flagged | Wrong and unflagged |
+| --- | --: | --: | --: | --: | --: |
+| None | 186,401 | 64.6, 2.6% | 0 | 0 | 0 |
+| 3% of runs | 186,390 | 108.7, 4.4% | 108 | 58 | 0 |
+| 20% | 186,447 | 89.1, 3.6% | 227 | 172 | 0 |
+| 100% | 186,485 | 102.8, 4.2% | 760 | 757 | 0 |
+
+Four real nodes on a loaded machine flagged all 162 wrong results of a rover that spoiled 20%, and all 236 at 100%, and no right one.
+
+The sols below are older. They were run with one check of another node for each 400 arrivals, and the stuck bit needed two accusers.
 
 | Fault | Seed | On time | Without checks or fault | Wrong, with dependents | Tasks flagged | Wrong and unflagged |
 | --- | --- | --: | --: | --: | --: | --: |
@@ -46,15 +56,36 @@ They were run with one check of another node for each 400 arrivals, and the stuc
 | A node only checks, blames and looks back by itself | The trial left all 103 wrong results unflagged at 100%, since no two checks agreed. It cannot see a stuck bit, and ends with the node |
 | A stuck bit needs two accusers | With one lander, only that stores a rover's results, and the test had no verdict in two sols |
 | A kind differs by processor if two separate pairs of nodes disagree | With one lander all pairs share it, and the kind was never named. Now it is enough that one node bears out its likes and contradicts two others |
-| One check of another node for each 400 arrivals | Slot time rose by 3.2% on seed 9102, where checks took 71.5 hours. An earlier build gave 1.1% on 9101, which is unexplained. At 600 that should be 2.8%, which is worked out and not measured |
+| One check of another node for each 400 arrivals | Slot time rose by 3.2% on seed 9102, where checks took 71.5 hours. An earlier build gave 1.1% on 9101, which is unexplained. At 600 it was 2.6% on seed 9207 |
 | The audit counts checks as runs | They passed for duplicates, and could have passed for confirming runs. They have their own evidence and `check_slot_s` |
+
+## What harmed sound fleets
+
+A model that had not written the checks tried ordinary programs on four simulated rovers and a lander. Each case is a test in `crates/sim/tests/sim/checks.rs`.
+
+| Case | What happened | The rule now |
+| --- | --- | --- |
+| A kind varies on one rover's data | The rover was blamed. The lander then wavered on its results in doubt, and was blamed too | Others check a wavering node's results. Wavering that two nodes share counts against neither. If a checker wavers there far more than elsewhere, the kind is named and the verdict is lifted |
+| A program stamps the date, and only one rover's results are from yesterday | That rover was blamed | A contradiction counts once a later check has borne out a result that is as old |
+| The same, or the host's name | With the rule above, 1,477 and 659 right results were still flagged | Before a verdict, only a node's first two contradicted results are flagged |
+| The lander has a stuck bit for 40 minutes | It convicted a sound rover | A suspect's checks are shuffled with their controls, and a lone accuser that contradicts others too convicts nobody. It is named in the kind's warning |
+| No result can serve as a control | The checker went through all that it stored, and checks took 29% of slot time | It draws only what would count |
+| A task of 9 hours keeps checkpoints, on a budget of 2 | Its check began, and could not be suspended | A check must fit in one wake and budget |
+
+Shuffling was the first guess for the lander, and alone it left 12 of 18 runs with a sound rover blamed. Checks of a node stop at 24 differences and
+go on to 200 agreements, so a fault that ends leaves one node with a far higher share. With the second rule, none of the 18 blames anybody.
+Shuffling stays because Fisher's test assumes it. No test fails without it.
 
 ## Limits
 
-These are argued, and not measured.
-
 - Detection counts runs. A node that makes a few results a sol takes weeks, and a stuck bit takes about 300 results over the share that it spoils.
-- A kind that varies only on one rover's data can get that rover blamed.
+- Others check a node only once it has made a check itself. On real nodes, 1,498 results of a stuck rover went unseen in a first burst of under
+  half an hour, and came into doubt with the next plan. A node whose runs are all unsure makes no checks, so its stuck bit is never found.
+- Nobody stores a lone lander's results with their inputs, so its stuck bit gives only the warning. So do two stuck rovers with one accuser.
+- A kind that varies on one rover's data gets that rover blamed until another node runs those tasks. If each host has its own bytes there, it looks
+  like a stuck bit, and 994 right results were flagged. A third node could tell, but none is asked.
+- A node with a processor of its own is not blamed for wavering, since a program may vary only there.
 - Faults on a quarter of like nodes, and at least two, look like a varying kind.
+- One difference costs each node up to some hundred checks, which was 20 to 45% of slot time in five-node fleets with 4,400 to 6,000 tasks.
 - A varying kind cannot be checked, so a faulty node's results of it are all flagged.
 - A faulty node that is cut off for 12 hours after its verdict is known gets right results flagged too.

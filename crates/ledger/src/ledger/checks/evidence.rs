@@ -469,6 +469,14 @@ impl<'a> Evidence<'a> {
                 {
                     want(Makers::Only(side), from);
                 }
+                // Its own likes show whether the kind sorts by processor.
+                if let Some(pair) = pair.filter(|it| it.tally.contradicted > 0)
+                    && !self.are_alike(me, side)
+                    && self.controls_of_contradiction(kind, Pair { maker: me, ..pair }).all
+                        < CONTROLS
+                {
+                    want(Makers::Like(me), from);
+                }
                 let least = if tally.unmatched.is_some() { SECOND_OPINION } else { CONTROLS };
                 if let Some(pair) = pair.filter(|it| it.tally.contradicted > 0)
                     && self.controls_of_contradiction(kind, pair).all < 2 * tally.count() + least
