@@ -30,3 +30,15 @@ Each lease is as long as the run so far, so a run of 50 minutes takes nine or te
 A node with other work ready first waits for twice the estimate, or each task of a late backlog would get a cell of its own. Tasks that are not yet due are left alone, since they are claimed only from a holder that is missed.
 
 Each row above now takes one run. `a_linked_holder_finishes_a_run_that_outlasts_its_lease` has three such cases, and the test after it loses the holder.
+
+## What is left
+
+A tester that is a model saw a hung program end at its time limit on real nodes, and its task move on. It found two faults that are open.
+
+**A frozen warden keeps its token.** The warden enforces the time limit, so if that process is stopped, the node adds leases without end. 0.6.0 lost the token, and finished.
+The core cannot simply stop at the limit: that is in real time, leaves out pauses, and begins again with each start within a run. The runner would have to notice a warden that has gone silent.
+[The script](../../tests/bugs/frozen-warden-keeps-its-token/README) shows it.
+
+**A task fails beside its sound result.** This needs no added lease. One side of a cut has an unsaved result, and the other has claimed the task in a higher epoch and failed it on three nodes.
+When they meet, the claim gives up on the result, and the witnesses give up on the task before the bytes have crossed. They cannot wait for every such result, since nothing says that one of an earlier epoch is lost.
+Its maker could say that it still has it, but that word would race with the votes. `known_issue_a_result_on_its_way_outweighs_the_failures_of_a_later_claim` in crates/core/tests/nodes/dead_ends.rs shows it.

@@ -40,4 +40,10 @@ Each cell has the frames refused and the tasks on time, in one simulated run wit
 
 In seed 9202, duplicates rose from 4.1% to 6.7% of the slot time. The two rules were not measured apart.
 
+**On real nodes.** A tester that is a model filled a cut-off rover of 100 MB that had twelve chained results, some of which a client had read as provisional. It took 48 frames, also after a kill or a restore,
+and all twelve were then accepted with the right bytes. If they had been offered, it kept them over a restore, and took 39. It found two faults, which any loss of an unsaved result could cause:
+
+- A task that was cancelled, or had no attempts left, read `local` for ever. Only a claim gives up on a lost result, and nobody claimed a task that would not run. Its maker now does.
+- `why` on the rover said that the result was there.
+
 **What is left.** Saved results, and second copies of raw data, can be deleted only under promises 1 and 2. So a rover that is left alone for five sols with its team's copies still refuses frames that it could have kept without them.

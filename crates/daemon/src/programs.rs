@@ -373,8 +373,8 @@ impl Guard {
         }
         let paths = self.vouched_paths(name, kind);
         let (signed, name) = (Signed::of(&self.charter, name), kind.name(name));
-        let command = format!("corvid installed {name} {}", kind.version);
-        let cure = format!("once the right program is here, run `{}`", command.trim_end());
+        let cure =
+            format!("once the right program is here, run `{}`", Self::vouch_command(name, kind));
         let vouched = self.vouches.of(name).and_then(|it| it.version.as_ref());
         if !signed.needs_vouch(kind) {
             // The authority has signed all that tells one version from another.
@@ -412,6 +412,18 @@ impl Guard {
     /// For a planner, whose tasks wait for good if every node has the same cause.
     pub fn explain_absence(&self, name: &str) -> Option<String> {
         self.absences.lock().get(name).map(|cause| format!("kind {name} cannot run here: {cause}"))
+    }
+
+    /// What to do on other nodes that lack the kind, if its program is installed by hand.
+    pub fn cure_elsewhere(&self, name: &str) -> Option<String> {
+        let kind = self.charter.fleet.kinds.get(name)?;
+        let command = Self::vouch_command(name, kind);
+        let cure = format!("once a node has the right program, run `{command}` there");
+        Signed::of(&self.charter, name).needs_vouch(kind).then_some(cure)
+    }
+
+    fn vouch_command(name: &str, kind: &Kind) -> String {
+        format!("corvid installed {name} {}", kind.version).trim_end().to_owned()
     }
 
     pub fn baseline(&self, name: &str) -> Baseline {

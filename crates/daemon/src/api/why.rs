@@ -95,11 +95,10 @@ pub async fn why(
                 many => format!("; it is pinned on {many} nodes"),
             };
             let absence = unfinished
-                .and_then(|task| {
-                    let cause = programs.explain_absence(&task.kind)?;
-                    let wait = node.wait(task.id);
-                    matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_))
-                        .then_some(cause)
+                .and_then(|task| match (node.wait(task.id), programs.explain_absence(&task.kind)) {
+                    (Wait::Program(_), None) => programs.cure_elsewhere(&task.kind),
+                    (Wait::OtherNode | Wait::Holder | Wait::Program(_), cause) => cause,
+                    _ => None,
                 })
                 .map_or(String::new(), |cause| format!("; {cause}"));
             let author = task.as_ref().filter(|_| successors.is_empty());
@@ -373,6 +372,9 @@ fn about_task(
             let cause = causes.find_map(|(run, _)| view::cause_of_failure(run.cause()?));
             let cause = cause.map_or(String::new(), |cause| format!(", since in one run {cause}"));
             format!("waits for another node that can run it{cause}{held}")
+        }
+        Wait::SecondCopy(maker) if maker == node.knowledge().me && node.datasets(&task.name).is_empty() => {
+            format!("had an unsaved result on this node, which was lost or made way for raw data{held}")
         }
         Wait::SecondCopy(maker) => {
             format!(

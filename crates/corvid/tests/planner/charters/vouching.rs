@@ -39,6 +39,9 @@ impl Mixed {
         fleet.0.write("opt/table", "two");
         fleet.0.run("r1", "installed tell 2").exits(0).says("opt/table");
         assert_eq!(fleet.until("r1", "get second", |_| true).out, "two");
+
+        fleet.0.submit("r1", "third", &[("third", "tell", "nodes = ['r2']")]).exits(0);
+        fleet.until("r1", "why third", |ran| ran.mentions("`corvid installed tell 2` there"));
     }
 }
 
