@@ -10,7 +10,7 @@ from pathlib import Path
 
 from test_manual import ROOT
 
-BRIEF = ["--brief", "--rovers=4", "--groups=2", "--time-scale=20"]
+BRIEF = ["--brief", "--rovers=4", "--groups=2", "--time-scale=10"]
 
 
 class OwnSol(unittest.TestCase):

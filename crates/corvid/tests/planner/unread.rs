@@ -128,8 +128,8 @@ fn the_list_of_plans_does_not_wait_for_a_long_search() {
     let node = basin.fleet.node("r1").settings();
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, far) = (relay.local_addr().unwrap(), node.api_address().unwrap());
-    std::thread::spawn(move || {
-        let (mut near, mut far) = (relay.accept()?.0, TcpStream::connect(far)?);
+    let pass_on = move |mut near: TcpStream| {
+        let mut far = TcpStream::connect(far)?;
         let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
         std::thread::spawn(move || std::io::copy(&mut from, &mut to));
         let mut bytes = [0; 4_096];
@@ -139,6 +139,11 @@ fn the_list_of_plans_does_not_wait_for_a_long_search() {
             }
         }
         std::io::Result::Ok(())
+    };
+    std::thread::spawn(move || {
+        for near in relay.incoming().flatten() {
+            std::thread::spawn(move || pass_on(near));
+        }
     });
     let words = format!("status --api {address} --credential {}", node.api.credential.display());
     basin.run("r1", &words).exits(0).says("PROGRESS").says("not counted for p and");
