@@ -51,10 +51,25 @@ Each cell is without third copies, and then with them. The seed is 12, but 1 in 
 The simulator took 1 to 13% more processor time. In sixty sols of `year` with a lander lost in the second, the last month had 93.0% of its ceiling on time before, and 94.2% after.
 99 and 96 items were refused. Neither 1,000 nodes nor a real lander's memory has been measured.
 
+## What a tester found
+
+A model that knew the manual ran real nodes. It deleted each pair of landers' folders and all rovers' once `status` said that all had a third copy: with stowed packs,
+after an upgrade from 0.6.0, after a release on full landers, and with five landers after 30 restarts. Every byte could be read, no released data came back, and the restarts made no copy.
+In a simulation of 20 rovers with the landers' radios capped at 20 and 10 Mbit/s, 6,308 and 6,311 tasks were on time with third copies, and 6,307 and 6,311 without.
+
+But `status` said "All data at rest has a third copy" when that was false:
+
+| When | Cause | Now |
+| --- | --- | --- |
+| For two minutes after a put, with the third lander down. Up to three hours on a node that does not meet the keeper | The count waited for a review, and then for the next load or profile. | A pack counts as it comes to rest. A count that leaves zero is told at once. A profile that is not zero is left alone, so this adds at most one for each usual one. |
+| With two of three landers retired, or both keepers overdue, or a relay or rover as a keeper | A station counts only what it shares with another, and an overdue one's word is left out. | The asking node counts all other packs from the ledger, as *unsettled*. That costs no message. |
+
+Swarm seed 3002000003 left a pack on a lander and a relay that met no other lander. The lander now asks another to keep it if the relay is off the way to an archive, and does not stow it before.
+Counting the relay as the other keeper would have made a third copy, but left a token on a node that only carries.
+
 ## What is left
 
 - Letters and relays carry neither third copies nor word of them. Two archives that meet no lander directly count all that they keep as bare, though a lander may still have it.
 - While a lander is overdue, the holder takes a token for every pack that it kept. That needs no payload, but leaves the kept data uneven until [levelling](../../crates/core/src/node/storage/levelling.rs) evens it out.
 - The swarm strikes only once a case has finished its work, since two losses may undo an acceptance. It destroys nodes and wipes none.
-- **A pack that a lander and a relay keep never drains to a second lander if the relay meets no other.** It gets no third copy, and `status` does not count it. Swarm seed 3002000003 found this, and a scripted test is expected to fail.
-  Untried: count a relay as the other keeper in `Thirds::note`. A lander that gets the copy should then take the relay's token.
+- The count is each keeper's latest word. A destroyed holder counts until it is overdue or retired.

@@ -467,6 +467,7 @@ class TeamPacks(TypedDict):
 class ThirdCopies(TypedDict):
     lacking_bytes: int | None
     uncounted: list[str]
+    unsettled_packs: int
     warning: str | None
 
 

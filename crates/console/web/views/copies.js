@@ -96,12 +96,16 @@ export async function copiesView(source, { prefix, after }) {
   ];
 }
 
-function thirdCopies({ lacking_bytes, uncounted, warning }) {
-  const lacking = lacking_bytes ? `${size(lacking_bytes)} has none.` : "None is known to lack one.";
+function thirdCopies({ lacking_bytes, uncounted, unsettled_packs, warning }) {
+  const lacking = lacking_bytes
+    ? `${size(lacking_bytes)} has none.`
+    : !unsettled_packs && "None is known to lack one.";
   return card(
     "Third copies",
     "Data that rests on two landers or archives is also cached on a third.",
     h("p", lacking_bytes == null ? "This fleet has under three, so no data gets one." : lacking),
+    unsettled_packs > 0 &&
+      h("p", `Not on two of them, and so with no third copy: ${count(unsettled_packs, "pack")}.`),
     uncounted.length > 0 && h("p.note", `This leaves out the data on ${uncounted.join(", ")}.`),
     warning && h("p.warning", `Warning: ${warning}.`),
   );

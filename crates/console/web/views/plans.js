@@ -180,10 +180,12 @@ function attention(source, plans, nodes, unsaved) {
       { link: href("copies"), alert: packs > 0 },
     ),
     unsaved.third_copies?.warning &&
-      tile("No third copy", size(unsaved.third_copies.lacking_bytes), "of the data at rest", {
-        link: href("copies"),
-        alert: true,
-      }),
+      tile(
+        "No third copy",
+        size(unsaved.third_copies.lacking_bytes),
+        `at rest, and ${count(unsaved.third_copies.unsettled_packs, "other pack")}`,
+        { link: href("copies"), alert: true },
+      ),
     lost > 0 &&
       tile("Lost", count(lost, "pack"), `with ${count(unsaved.lost.length, "retired node")}`, {
         link: href("copies"),

@@ -1,6 +1,7 @@
 //! What a node does at each step, in the order that matters.
 
 use super::Node;
+use crate::figures::Figure;
 use crate::io::Step;
 use crate::time::Millis;
 
@@ -66,7 +67,14 @@ impl Node {
     }
 
     fn see_to_third_copies(&mut self) {
-        if self.storage_mut().review_thirds_in_time() {
+        let mut is_outdated = self.storage_mut().review_thirds_in_time();
+        if self.storage.thirds_mut().take_news() {
+            let told = self.cx.ledger.profile(self.cx.me).map(|it| &it.value.figures);
+            is_outdated |= told.is_some_and(|it| it.get(Figure::BareBytes) == Some(0));
+            self.cx.pace.status_wanted = true;
+            self.transport_mut().send_status();
+        }
+        if is_outdated {
             self.transport_mut().publish_profile(true);
         }
         while let Some((peer, packs)) = self.storage_mut().next_lot_of_thirds() {

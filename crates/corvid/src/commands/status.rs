@@ -151,20 +151,28 @@ pub fn run(args: Args) -> Outcome {
 /// What two losses could destroy.
 fn exposure(Unsaved { teams, third_copies, .. }: Unsaved) -> Vec<String> {
     let mut lines = Vec::new();
-    if let Some(ThirdCopies { lacking_bytes, uncounted, warning }) = third_copies {
+    if let Some(ThirdCopies { lacking_bytes, uncounted, unsettled_packs, warning }) = third_copies {
         let some = |nodes: &[String]| words::some_of(nodes.iter(), HOLDERS_SHOWN);
-        lines.push(match (lacking_bytes, &uncounted[..]) {
+        lines.extend(match (lacking_bytes, &uncounted[..]) {
             (None, _) => {
-                "No data gets a third copy, as that takes three landers or archives.".into()
+                Some("No data gets a third copy, as that takes three landers or archives.".into())
             }
-            (Some(0), []) => "All data at rest has a third copy.".into(),
-            (Some(bytes), []) => format!("{} at rest has no third copy.", show_size(bytes)),
-            (Some(bytes), nodes) => format!(
+            (Some(0), []) => {
+                (unsettled_packs == 0).then(|| "All data at rest has a third copy.".into())
+            }
+            (Some(bytes), []) => Some(format!("{} at rest has no third copy.", show_size(bytes))),
+            (Some(bytes), nodes) => Some(format!(
                 "{} at rest has no third copy, not counting that on {}.",
                 show_size(bytes),
                 some(nodes)
-            ),
+            )),
         });
+        if unsettled_packs > 0 {
+            let packs = words::count(unsettled_packs, "pack");
+            lines.push(format!(
+                "Not on two landers or archives, and so with no third copy: {packs}."
+            ));
+        }
         lines.extend(warning.map(|it| format!("warning: {it}")));
     }
     if !teams.is_empty() {

@@ -108,6 +108,13 @@ fn a_planner_is_told_what_two_losses_could_destroy() {
     let is_told = |ran: &Ran| ran.mentions("7 B at rest has no third") && ran.mentions(warning);
     assert!(!basin.until("r1", "status", is_told).mentions("one team"));
     assert!(metrics().contains("corvid_third_copies_hindered 1\n"));
+
+    // No data is now on two landers, so none of them counts any.
+    basin.run("r1", "retire l2 --linked").exits(0);
+    let status = basin.until("l1", "status", |ran| ran.code == 0 && !ran.mentions("7 B at rest"));
+    assert!(!status.says("and so with no third copy: 1 pack.").mentions("All data"));
+    assert!(metrics().contains("corvid_unsettled_packs 1\n"));
+    assert!(metrics().contains("corvid_third_copies_hindered 1\n"));
 }
 
 #[test]

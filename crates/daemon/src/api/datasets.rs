@@ -104,11 +104,15 @@ pub fn third_copies(node: &Inspector) -> ThirdCopies {
         };
         format!("data on {} {cause}", words::some_of(Vec::from_iter(keepers).iter(), KEEPERS_NAMED))
     });
+    let unsettled_packs = if is_counted { node.unsettled_packs() } else { 0 };
+    let too_few = (unsettled_packs > 0 && all.len() < 3)
+        .then(|| "data gets no third copy, as under three landers or archives are in reach".into());
     ThirdCopies {
         lacking_bytes: is_counted
             .then(|| all.iter().filter_map(|it| it.bytes).fold(0, u64::saturating_add)),
         uncounted: all.iter().filter(|it| it.bytes.is_none()).map(|it| name(it.keeper)).collect(),
-        warning,
+        unsettled_packs,
+        warning: warning.or(too_few),
     }
 }
 

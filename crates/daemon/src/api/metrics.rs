@@ -104,13 +104,18 @@ fn of_node(node: &Inspector) -> Page {
 
 /// What two losses could destroy.
 fn add_exposure(page: &mut Page, node: &Inspector) {
-    let ThirdCopies { lacking_bytes, warning, .. } = super::datasets::third_copies(node);
+    let ThirdCopies { lacking_bytes, uncounted, unsettled_packs, warning } =
+        super::datasets::third_copies(node);
     if let Some(bytes) = lacking_bytes {
         page.gauge(
             "no_third_copy_bytes",
             "Data that rests on only two landers or archives.",
             bytes,
         );
+        let help = "Landers and archives that have yet to tell their share of that.";
+        page.gauge("no_third_copy_uncounted_nodes", help, uncounted.len());
+        let help = "Packs that do not rest on two landers or archives, and so get no third copy.";
+        page.gauge("unsettled_packs", help, unsettled_packs);
     }
     let help = "1 while data stays without a third copy, for lack of room, nodes or links.";
     page.gauge("third_copies_hindered", help, u8::from(lacking_bytes.and(warning).is_some()));

@@ -310,15 +310,141 @@ fn the_swarm_fails_a_fleet_that_makes_no_third_copies() {
 }
 
 #[test]
-#[should_panic(expected = "it stays on a lander and the relay")]
-fn known_issue_what_a_lander_and_its_own_relay_keep_comes_to_rest() {
-    let mut world = landers(3).nodes("relay", 1, "storage = '64 GB'").start();
-    let [first, relay] = world.ids(["lander-1", "relay-1"]);
-    world.connect(first, relay, FAST);
-    world.put_now(first, "raw", MB).unwrap();
-    world.run_for(HOUR).unwrap();
-    let all = world.ids(["lander-1", "lander-2", "lander-3"]);
-    world.connect_all(&all, FAST);
-    let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
-    assert!(world.wait_for(SOL, has_three).unwrap(), "it stays on a lander and the relay");
+fn what_a_lander_and_its_own_relay_keep_comes_to_rest() -> Outcome {
+    // It is stowed in the longer time, if it may be.
+    for (apart, has_archive) in [(HOUR, false), (SOL / 2, false), (SOL / 2, true)] {
+        let script = landers(3).nodes("relay", 1, "storage = '64 GB'");
+        let mut world = match has_archive {
+            true => script.nodes("archive", 1, "storage = '1 PB'").start(),
+            false => script.start(),
+        };
+        let [first, relay] = world.ids(["lander-1", "relay-1"]);
+        world.connect(first, relay, FAST);
+        world.put_now(first, "raw", MB)?;
+        world.run_for(apart)?;
+        assert!(world.audit().was_saved("raw"));
+        assert_eq!(look(&world, first).unsettled_packs(), 1);
+        let all = Vec::from_iter(stations(&world).into_iter().filter(|&it| it != relay));
+        world.connect_all(&all[..3], FAST);
+        world.connect_all(&all[1..], FAST);
+        let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
+        assert!(world.wait_for(SOL, has_three)?, "{apart} {has_archive}");
+        assert_eq!(look(&world, first).unsettled_packs(), 0);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_planner_hears_of_new_bare_data_within_a_minute() -> Outcome {
+    let mut world = landers(3).start();
+    let [rover, first, second, third] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    // Packs of many starts make a review rest for minutes.
+    world.connect_all(&[first, second, third], FAST);
+    world.connect(rover, second, FAST);
+    for i in 0..200 {
+        world.put_now(rover, &format!("old/{i}"), MB)?;
+        world.run_for(2 * MINUTE)?;
+        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        world.run_for(2 * MINUTE)?;
+    }
+    world.run_for(SOL / 2)?;
+    // A new session brings a review.
+    world.cut(first, third);
+    world.run_for(MINUTE)?;
+    world.connect(first, third, FAST);
+    world.run_for(MINUTE / 4)?;
+    world.cut(first, third);
+    world.cut(second, third);
+    // The rover meets only the keeper that does not count.
+    assert_eq!(told(&world, rover), (Some(0), None));
+    world.put_now(first, "new", 40 * MB)?;
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("new"))?);
+    world.run_for(MINUTE)?;
+    assert_eq!([rover, first, second].map(|it| told(&world, it).0), [Some(40 * MB); 3]);
+    Ok(())
+}
+
+#[test]
+fn what_two_lost_landers_kept_does_not_pass_for_protected() -> Outcome {
+    // No frame fits on the small one.
+    let mut world = with_small_landers(1, 2, 5_000 * MB)?;
+    let [first, second, small] = world.ids(["lander-1", "lander-2", "small-1"]);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(SOL)?;
+    assert_eq!(told(&world, small).0, Some(10_000 * MB));
+    assert_eq!(look(&world, small).unsettled_packs(), 0);
+    for lander in [first, second] {
+        world.inject(lander, FaultKind::Destroy);
+    }
+    for _ in 0..72 {
+        world.run_for(HOUR)?;
+        let is_counted = told(&world, small).0 == Some(10_000 * MB);
+        assert!(is_counted || look(&world, small).unsettled_packs() == 2);
+    }
+    assert_eq!(told(&world, small).0, Some(0));
+    Ok(())
+}
+
+/// Two large landers keep the frames, and have not met the small ones.
+fn with_small_landers(
+    count: u32,
+    frames: usize,
+    bytes: u64,
+) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let keys = format!(
+        "storage = '8 TB'\nslots = 1\n[[node]]\nname = 'small-{{1..{count}}}'\nrole = 'lander'\nstorage = '4 GB'\nslots = 0"
+    );
+    let mut world =
+        Script::new().lasting("20d").rovers(4, "1 GB").nodes("lander", 2, &keys).start();
+    let [first, second] = world.ids(["lander-1", "lander-2"]);
+    world.connect(first, second, FAST);
+    (0..frames).try_for_each(|i| world.put_now(first, &format!("raw/{i}"), bytes))?;
+    world.run_for(SOL / 2)?;
+    Ok(world)
+}
+
+#[test]
+fn a_lander_refuses_third_copies_that_were_chosen_while_it_had_room() -> Outcome {
+    let mut world = with_small_landers(1, 6, 500 * MB)?;
+    let [first, small] = world.ids(["lander-1", "small-1"]);
+    let copies = |world: &Simulation| {
+        (0..6).filter(|i| holders(world, &format!("raw/{i}")).contains(&small)).count()
+    };
+    world.connect(first, small, 2_000_000);
+    assert!(world.wait_for(HOUR, |world| copies(world) > 0)?);
+    world.put_now(small, "own", 600 * MB)?;
+    // A sixth would fit, and be deleted once it is stowed.
+    assert!(!world.wait_for(SOL, |world| copies(world) > 5)?);
+    assert_eq!(copies(&world), 5);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn fourth_copies_make_way_for_third_ones() -> Outcome {
+    let mut world = with_small_landers(2, 100, 40 * MB)?;
+    let [first, one, other] = world.ids(["lander-1", "small-1", "small-2"]);
+    let with = |world: &Simulation, copies| {
+        (0..100).filter(|i| holders(world, &format!("raw/{i}")).len() == copies).count()
+    };
+    // Each fills up while the other is missed.
+    for small in [one, other] {
+        world.connect(first, small, FAST);
+        world.run_for(2 * SOL)?;
+        world.cut(first, small);
+        world.run_for(3 * SOL)?;
+    }
+    assert!(
+        with(&world, 4) > 50 && with(&world, 2) > 0,
+        "{:?}",
+        [2, 3, 4].map(|it| with(&world, it))
+    );
+    world.connect_all(&stations(&world), FAST);
+    assert!(world.wait_for(SOL, |world| with(world, 2) == 0)?);
+    let payload = world.payload_bytes();
+    world.run_for(2 * SOL)?;
+    assert!(with(&world, 2) == 0 && world.payload_bytes() == payload);
+    audited(world);
+    Ok(())
 }

@@ -151,6 +151,8 @@ pub struct ThirdCopies {
     pub lacking_bytes: Option<u64>,
     /// Those whose share that leaves out, because they have yet to tell it.
     pub uncounted: Vec<String>,
+    /// The packs that do not rest on two of them, as when a keeper is a rover, a relay or overdue.
+    pub unsettled_packs: u32,
     /// Why data stays without a third copy, if it does.
     pub warning: Option<String>,
 }

@@ -54,13 +54,28 @@ impl Inspector<'_> {
             let bytes = figures.and_then(|it| it.get(Figure::BareBytes));
             BareData { keeper, bytes, hindrance: figures.and_then(ThirdsHindrance::told_in) }
         };
-        let is_counted = |&node: &NodeId| {
-            cx.fleet.is_station(node) && !self.is_retired(node) && !cx.suspects.is_overdue(node)
-        };
         match cx.fleet.makes_third_copies() {
-            true => cx.fleet.ids().filter(is_counted).map(told).collect(),
+            true => cx.fleet.ids().filter(|&it| self.counts_bare_data(it)).map(told).collect(),
             false => Vec::new(),
         }
+    }
+
+    fn counts_bare_data(&self, node: NodeId) -> bool {
+        let cx = &self.node.cx;
+        cx.fleet.is_station(node) && !self.is_retired(node) && !cx.suspects.is_overdue(node)
+    }
+
+    /// The packs that do not rest on two landers or archives, or on one that is missed. It takes a pass over
+    /// all copy tokens.
+    pub fn unsettled_packs(&self) -> u32 {
+        let (cx, mut found) = (&self.node.cx, 0);
+        cx.ledger.visit_packs(|_, seqs, tokens| {
+            let settled = tokens.keepers().filter(|&it| self.counts_bare_data(it)).count();
+            if settled < 2 && !tokens.spent && cx.live_keepers(tokens).next().is_some() {
+                found += seqs.len() as u32;
+            }
+        });
+        found + self.node.storage.shelf().packs().filter(|it| it.open).count() as u32
     }
 
     /// For each team, the saved packs that only its own rovers keep. It takes a pass over all copy tokens.

@@ -209,6 +209,7 @@ impl StorageMut<'_> {
         let drained = custody.is_drained(&self.cx.fleet, &cell);
         let role = self.cx.fleet.role(me);
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
+        custody.thirds.note_new(self.cx, pack, &cell, stored.usage.bytes);
         custody.count_out(stored);
         stored.spare = self.cx.suspects.acknowledgments(&cell, me).is_some();
         stored.stranded = !stored.spare && self.cx.suspects.across_cut(&cell, me).is_some();

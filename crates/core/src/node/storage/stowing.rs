@@ -162,7 +162,7 @@ impl StorageMut<'_> {
     }
 
     /// Whether this keeper has to pass the pack to a node that is no outlet, and so wakes no backlog.
-    /// A lander does if it meets none, and a relay with what comes from an archive.
+    /// A lander does if it meets none. So does either keeper of what a relay carries to no archive.
     pub(super) fn must_move_on(&self, cell: &PackCell) -> bool {
         let (fleet, me) = (&self.cx.fleet, self.cx.me);
         let is_archive = |node| fleet.role(node) == Role::Archive;
@@ -174,7 +174,12 @@ impl StorageMut<'_> {
         // The profile remembers the meetings of earlier starts.
         let earlier = self.cx.ledger.profile(me).into_iter().flat_map(|it| &it.value.neighbours);
         let mut met = self.transport.contacts().meetings.keys().chain(earlier.map(|(it, _)| it));
-        fleet.is_relay(me) && !is_bound_for_archive
+        let leads_on = |relay| {
+            let mut met =
+                self.cx.ledger.profile(relay).into_iter().flat_map(|it| &it.value.neighbours);
+            relay == me || met.any(|&(node, _)| self.is_outlet(node))
+        };
+        cell.keepers().any(|it| fleet.is_relay(it) && !(is_bound_for_archive && leads_on(it)))
             || !met.any(|&node| self.is_outlet(node) && !self.cx.is_retired(node))
     }
 

@@ -73,6 +73,8 @@ pub struct Thirds {
     /// The bare packs that this node counts, so that only one keeper does.
     counted: Tally,
     bare_bytes: Option<u64>,
+    /// That was zero, and other nodes must hear that it no longer is.
+    is_news: bool,
     room: Option<u64>,
 }
 
@@ -118,6 +120,28 @@ impl Thirds {
                 self.is_stale |= set.is_some_and(|set| self.set_of(set).insert(pack));
             }
         }
+    }
+
+    /// Counts a pack that has just come to rest, since the next review may be long off.
+    pub fn note_new(&mut self, cx: &Context, pack: PackId, cell: &PackCell, bytes: u64) {
+        let is_filed = |other| self.kept.get(&other).is_some_and(|it| it.contains(pack));
+        if self.bare_bytes.is_some()
+            && cell.keepers().any(|other| cx.me < other && is_filed(other))
+            && !self.neighbours.values().any(|it| it.vouched.contains(pack))
+        {
+            self.counted.add(pack, bytes);
+            self.take_count();
+        }
+    }
+
+    fn take_count(&mut self) {
+        let bytes = self.counted.bytes();
+        self.is_news |= self.bare_bytes.replace(bytes) == Some(0) && bytes > 0;
+    }
+
+    /// Whether some data is bare, after none was.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.is_news)
     }
 
     fn set_of(&mut self, other_keeper: Option<NodeId>) -> &mut PackSet {
@@ -349,7 +373,7 @@ impl StorageMut<'_> {
         let (size, most) = (|pack| shelf.size(pack), cx.limits.turn_items);
         let is_counted = !thirds.is_informed || thirds.counted.approach(&counted, size, most);
         if thirds.is_informed && is_counted {
-            thirds.bare_bytes = Some(thirds.counted.bytes());
+            thirds.take_count();
         }
         let deletable = stowing.cached.within(&shelf.stowed.inventory.packs);
         thirds.is_stale = !(stowed_cache.approach(&deletable, size, most) && is_counted);

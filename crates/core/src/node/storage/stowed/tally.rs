@@ -15,6 +15,12 @@ impl Tally {
         self.bytes
     }
 
+    pub fn add(&mut self, pack: PackId, bytes: u64) {
+        if self.packs.insert(pack) {
+            self.bytes += bytes;
+        }
+    }
+
     pub fn forget(&mut self, pack: PackId, bytes: u64) {
         if self.packs.remove(pack) {
             self.bytes = self.bytes.saturating_sub(bytes);
