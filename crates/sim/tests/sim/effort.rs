@@ -3,7 +3,7 @@
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::SizeLimits;
+use corvid_core::io::{Command, SizeLimits};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_sim::{Options, Script, Simulation};
 
@@ -144,8 +144,8 @@ fn results_that_wait_on_landers_for_a_pass_do_not_spread_to_rovers() -> Outcome 
 
 const SPOKES: u64 = 20;
 
-/// Each rover is linked only to lander-2, and has `each` tasks for lander-1.
-fn star(each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Error>> {
+/// Each rover is linked only to lander-2, and has `each` tasks for the `home`.
+fn star(home: &str, each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Error>> {
     let plan = format!(
         "witnesses = ['lander-1', 'lander-2']\n[[tasks]]\nname = 'out/{{r}}/{{i}}'\nkind = 'work'\n\
          each = {{ r = '1..{SPOKES}', i = '1..{each}' }}\nnear = 'rover-{{r}}'\n{keys}"
@@ -155,8 +155,8 @@ fn star(each: u64, keys: &str) -> Result<(Simulation, [NodeId; 2]), Box<dyn Erro
         2,
         "storage = '1 TB'\nslots = 0",
     );
-    let mut world = script.submit("lander-1", &plan).start_exactly(Options::default());
-    let [home, hub] = world.ids(["lander-1", "lander-2"]);
+    let mut world = script.submit(home, &plan).start_exactly(Options::default());
+    let [home, hub] = world.ids([home, "lander-2"]);
     for node in world.scenario().fleet.ids().filter(|&it| it != hub).collect::<Vec<_>>() {
         world.connect(hub, node, AMPLE);
     }
@@ -170,7 +170,7 @@ fn has_last_results(world: &Simulation, node: NodeId, each: u64) -> bool {
 #[test]
 fn a_hub_does_not_weigh_each_passing_pack_for_each_rover() -> Outcome {
     let (mut world, [home, hub]) =
-        star(10, "runtime = '30s'\noutput_size = '6 MB'\ndeadline = '1d'")?;
+        star("lander-1", 10, "runtime = '30s'\noutput_size = '6 MB'\ndeadline = '1d'")?;
     world.run_for(15 * MINUTE)?;
     assert!(has_last_results(&world, home, 10));
     let each = world.node(hub).unwrap().effort().weighed_packs / (10 * SPOKES);
@@ -182,10 +182,35 @@ fn a_hub_does_not_weigh_each_passing_pack_for_each_rover() -> Outcome {
 #[test]
 fn bystanders_get_a_flood_of_changes_in_batches() -> Outcome {
     let (mut world, [home, _]) =
-        star(500, "runtime = '20ms'\noutput_size = '100 B'\ndeadline = '10m'")?;
+        star("lander-1", 500, "runtime = '20ms'\noutput_size = '100 B'\ndeadline = '10m'")?;
     world.run_for(20 * SECOND)?;
     assert!(has_last_results(&world, home, 500));
     let each = audited(world).metadata_by_kind["facts"] / (500 * SPOKES);
     assert!(each < 150, "{each} bytes of facts for each task");
+    Ok(())
+}
+
+#[test]
+fn a_rover_waits_for_no_round_of_its_hub_for_what_it_asks_for() -> Outcome {
+    let (mut world, [home, _]) =
+        star("lander-1", 1, "runtime = '30s'\noutput_size = '1 kB'\ndeadline = '1d'")?;
+    let [rover] = world.ids(["rover-1"]);
+    world.run_for(10 * MINUTE)?;
+    for name in ["raw/1", "raw/2", "raw/3"] {
+        world.put_now(home, name, 1000)?;
+        world.command(rover, Command::Fetch(vec![name.into()]))?;
+        assert!(world.wait_for(SECOND, |world| has(world, rover, name))?, "{name} is late");
+    }
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_home_that_is_a_rover_waits_for_no_round_of_its_hub() -> Outcome {
+    let (mut world, [home, hub]) =
+        star("rover-1", 1, "runtime = '31s'\noutput_size = '1 kB'\ndeadline = '1d'")?;
+    assert!(world.wait_for(MINUTE, |world| has(world, hub, "out/2/1"))?);
+    assert!(world.wait_for(SECOND, |world| has_last_results(world, home, 1))?);
+    audited(world);
     Ok(())
 }

@@ -99,7 +99,7 @@ impl TransportMut<'_> {
     /// Tells each send queue of the changed packs that may concern its peer.
     ///
     /// A pack changes several times as it passes a hub, and soon concerns no rover. So it is weighed for
-    /// those only in rounds.
+    /// those only in rounds, unless they wait for it.
     fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
         let mut packs = newly_wanted;
         for &pack in &packs {
@@ -132,12 +132,29 @@ impl TransportMut<'_> {
         if packs.is_empty() && for_all.is_empty() {
             return;
         }
+        for &pack in packs.iter().filter(|_| is_hub) {
+            for node in self.waiting_for(pack) {
+                self.consider_for(node, [pack]);
+            }
+        }
         let for_all = Vec::from_iter(for_all);
         for (&id, peer) in self.transport.receivers_mut() {
             for &pack in if self.cx.fleet.role(id) >= role { &packs } else { &for_all } {
                 peer.send_queue.consider(pack);
             }
         }
+    }
+
+    /// The nodes that have asked for the pack, or that it is bound for and has yet to reach.
+    fn waiting_for(&self, pack: PackId) -> Vec<NodeId> {
+        let mut nodes = self.names.requests().wanters(pack).to_vec();
+        if let (Some(stored), Some(cell)) =
+            (self.storage.shelf().in_memory(pack), self.cx.ledger.pack(pack))
+        {
+            let bound_for = self.storage.bound_for(self.cx, &stored.manifest);
+            nodes.extend(bound_for.into_iter().filter(|&node| cell.awaited_by(node)));
+        }
+        nodes
     }
 
     pub fn send_packs(&mut self, newly_wanted: Vec<PackId>) {
