@@ -40,6 +40,7 @@ One release build with [switches](what-a-small-item-wears.patch), in three round
 | A whole chunk, and the receiver writes on the thread that decrypts | 5.50; 4.48; 4.55 | 2.43; 2.01; 2.01 |
 
 The bold row was chosen, and takes the rover 8, 23 and 14% less than before. It asks with `RWF_NOWAIT`, and takes the usual trip to a disk thread if the bytes are not there. Downloads by clients read the same way.
+On Btrfs that call can still wait, since reading ahead looks up checksums: with a disk whose reads hung, a sending thread stood in it. On ext4 none did. Two links outlasted a hang of 11 s on both, and longer ones were not tried.
 Buffers that are used again gain nothing that shows here, and stay because `memset` had 0.2 in the profile.
 
 My wrong guess was that rustls, which reads 4 KiB at first, made far too many system calls. It reads a whole record once its buffer has grown, and a buffer beneath it only adds a copy.
