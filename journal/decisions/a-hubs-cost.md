@@ -22,8 +22,10 @@ These are the first 11 hours of seed 71, with no rover destroyed.
 
 - **Totals.** Each weighing rebuilt the node's load, which walked all arriving packs five times. `check_invariants` recounts them.
 - **Takers.** Each weighing of a pack for one peer asked every other peer's window about it, which was the square. The rows from this one on also had each window remember whether it is full. That was 3% of the profile before the rounds and under 1% after, so it was not kept.
-- **Rounds.** Peers of the same or a higher role still get a pack at once, so results reach a home that is a lander no later. A rover's second copy or delivery from a hub waits for up to 5 s.
+- **Rounds.** Peers of the same or a higher role still get a pack at once, so results reach a home that is a lander no later. A second copy on a rover, or a pack for a node beyond one, waits for up to 5 s.
   The first guess was that rounds alone would spare the packs that had passed on. A test showed 21 weighings a pack with and without them, because a pack that comes to rest tells the send queues nothing.
+- **A rover that waits.** At first the rounds held for it too. A tester that is a model put items on one lander and read each on one of 13 rovers behind another: `get` took 5.2 s in place of 0.05.
+  So a changed pack is weighed at once for the peers that have asked for it, or that it is bound for. That is one weighing for each of them. The tables were made before this.
 - **Heirs.** The search for each orphan's heir went through the fleet's clocks. One list for each round of claims took it from 11.8% of the whole simulation to under 2%. The relay has no slots, so this is the other nodes' gain.
 
 | On time, seed 9402, which was not tuned on | Without rounds | With |

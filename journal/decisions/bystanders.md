@@ -12,6 +12,8 @@ So each step of each task was encoded, decoded and merged by itself, about five 
 A result waits only for homes, witnesses and the landers between them. Any other rover is a *bystander*. After a push of N changes, bystanders get no other for N ms, and 1 s at most.
 That matters only if it is longer than a beat, so a fleet whose tasks take over a second and are not due within minutes acts as before. The first 11 hours of `orbiter-only` had the same step hash.
 
+A rover with no lander or archive in reach has no bystanders, since its votes go by way of rovers.
+
 A push to one peer is still whole, so the order of shards, the cursors and the sweeps need no new argument. A handoff goes to its taker at once, and a plan, pin or order goes to all.
 
 | 19,990 tasks of 1 ms on 63 nodes, simulated once on a busy host | Before | After |
@@ -25,6 +27,19 @@ A push to one peer is still whole, so the order of shards, the cursors and the s
 The cores' time leaves out encoding and decoding, which follow the bytes. Both columns have [the hub's rounds](a-hubs-cost.md), but for their last change. The case has not been run on separate machines again.
 
 **It has a cost.** Twenty rovers behind one lander ran 60,000 tasks of 2 ms, with four seeds. Facts fell to a third. The median result came 0 to 3% later. The last came at the same time in three, and after 20.0 s in place of 16.3 in the fourth. That was not traced.
+In a like case the slow rover was never short of news. The simulator starts one job a slot in each step, and gathers events for 10 ms, so it ran tasks of 2 ms at 100 to 400 a second, with the number of its steps.
+
+## What a second reader found
+
+A tester that is a model simulated eight rovers of 16 slots in a line, with 32,000 tasks of 15 ms and a chain of six urgent ones between the third and the seventh. Each figure is of one run.
+
+| Seconds | Before batches | With them, and no exception for rovers without a lander |
+| --- | --: | --: |
+| Three of the rovers are witnesses: the typical wait for votes | 0.03 | 0.84 |
+| The urgent chain | 0.9 | 4.1 |
+| Two landers at one end are: the urgent chain | 1.1 | 2.4 |
+
+With the exception, a fleet of only rovers pushes as it did before. Every rover of the case with 183 links has a lander, so that loses nothing. Promise 5 held with contacts of 90 s at 250 kbit/s: in 29 simulated contacts under a flood, and in 18 windows of eight real nodes at 8 times the speed.
 
 ## Options that were not built
 

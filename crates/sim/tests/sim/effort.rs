@@ -2,6 +2,7 @@
 
 use std::error::Error;
 
+use corvid_audit::timing::Phase;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, SizeLimits};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
@@ -190,19 +191,24 @@ fn bystanders_get_a_flood_of_changes_in_batches() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn a_rover_waits_for_no_round_of_its_hub_for_what_it_asks_for() -> Outcome {
+/// A rover fetches items from beyond its hub, each once the last has come.
+fn fetch_in_turn(count: u32) -> Outcome {
     let (mut world, [home, _]) =
         star("lander-1", 1, "runtime = '30s'\noutput_size = '1 kB'\ndeadline = '1d'")?;
     let [rover] = world.ids(["rover-1"]);
     world.run_for(10 * MINUTE)?;
-    for name in ["raw/1", "raw/2", "raw/3"] {
+    for name in &Vec::from_iter((1..=count).map(|it| format!("raw/{it}"))) {
         world.put_now(home, name, 1000)?;
         world.command(rover, Command::Fetch(vec![name.into()]))?;
         assert!(world.wait_for(SECOND, |world| has(world, rover, name))?, "{name} is late");
     }
     audited(world);
     Ok(())
+}
+
+#[test]
+fn a_rover_waits_for_no_round_of_its_hub_for_what_it_asks_for() -> Outcome {
+    fetch_in_turn(3)
 }
 
 #[test]
@@ -213,4 +219,27 @@ fn a_home_that_is_a_rover_waits_for_no_round_of_its_hub() -> Outcome {
     assert!(world.wait_for(SECOND, |world| has_last_results(world, home, 1))?);
     audited(world);
     Ok(())
+}
+
+#[test]
+fn rovers_without_a_lander_pass_votes_on_at_once_in_a_flood() -> Outcome {
+    let plan = "witnesses = ['rover-1', 'rover-5', 'rover-8']\n[[tasks]]\nname = 'out/{i}/{r}'\nkind = 'work'\n\
+        each = { i = '1..2000', r = '1..8' }\nnear = 'rover-{r}'\nruntime = '15ms'\noutput_size = '100 B'\ndeadline = '10m'";
+    let script = Script::new().nodes("rover", 8, "storage = '64 GB'\nslots = 16");
+    let mut world = script.submit("rover-1", plan).start_exactly(Options::default());
+    for pair in Vec::from_iter(world.scenario().fleet.ids()).windows(2) {
+        world.connect(pair[0], pair[1], AMPLE);
+    }
+    world.run_for(20 * SECOND)?;
+    let report = audited(world);
+    assert_eq!(report.accepted, report.tasks);
+    let wait = report.timing.each_task_s[&Phase::Votes].p95;
+    assert!(wait < 0.5, "votes took {wait} s");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn known_issue_a_rover_asks_at_once_for_each_of_twenty_names_in_turn() {
+    fetch_in_turn(20).unwrap();
 }

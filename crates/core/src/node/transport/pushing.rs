@@ -58,6 +58,10 @@ impl TransportMut<'_> {
     fn bystanders(&self) -> Vec<NodeId> {
         let peers = self.transport.peers.keys().copied();
         let mut rovers = Vec::from_iter(peers.filter(|&it| self.cx.fleet.role(it) == Role::Rover));
+        if self.cx.spec().role == Role::Rover && rovers.len() == self.transport.peers.len() {
+            // With no lander in reach, votes go by way of rovers.
+            return Vec::new();
+        }
         for (plan, known) in self.plans.open() {
             let voters = self.cx.ledger.voters(plan);
             rovers.retain(|it| !voters.contains(it) && !known.header.homes.contains(it));
