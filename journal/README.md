@@ -376,6 +376,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A node whose data disk dropped out made a new store on the bare mount point](bugs/dropped-disk-loses-confirmed-puts.md)
+- [One `get` after another waits four minutes](bugs/gets-in-turn-wait.md)
 - [A node's folder changes after the node has ended](bugs/folder-changes-after-stop.md)
 - [A note that began with "# " dropped its row](bugs/csv-quoted-note-drops-row.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)

@@ -11,6 +11,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
+- **[An old file that is copied into a killed node's `bytes/`](../decisions/what-a-small-item-wears.md#options)** within 2 s of its last commit is not noticed by the start, if it is less than a block behind. A read, the scrub and `fsck` find it.
 
 These are costs and gaps in the checks:
 
