@@ -376,7 +376,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A node whose data disk dropped out made a new store on the bare mount point](bugs/dropped-disk-loses-confirmed-puts.md)
-- [One `get` after another waits four minutes](bugs/gets-in-turn-wait.md)
 - [A node's folder changes after the node has ended](bugs/folder-changes-after-stop.md)
 - [A note that began with "# " dropped its row](bugs/csv-quoted-note-drops-row.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)
@@ -749,6 +748,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [old-short-gather-served-after-upgrade](bugs/old-short-gather-served-after-upgrade.md)
 - [On ARM the sandbox killed a 32-bit step](bugs/arm-kills-32-bit-step.md)
 - [on-request-runs-never-compared](bugs/on-request-runs-never-compared.md)
+- [One `get` after another waits four minutes](bugs/gets-in-turn-wait.md)
 - [One bad bit stopped a node for good](bugs/one-bad-bit-stops-node.md)
 - [One bad inode stopped a node for good](bugs/bad-inode-stops-node.md)
 - [One bit in the schema erased every dataset](bugs/schema-bit-erases-all-data.md)
