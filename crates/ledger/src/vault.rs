@@ -14,6 +14,7 @@ use crate::book::{Book, Pages};
 use crate::ids::{NameKey, PackId};
 use crate::ledger::cabinet::Volume;
 use crate::pack::{Manifest, SharedManifest};
+use crate::plan::MAX_PRIORITY;
 use crate::time::{HOUR, Millis};
 
 /// No pack is stowed until this long after it arrived, was read or had a result announced.
@@ -119,18 +120,28 @@ impl dyn Vault {
     }
 }
 
+pub const PRIORITIES: usize = MAX_PRIORITY as usize + 1;
+
 /// Some packs, with their totals. Neighbouring packs cost one entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     pub packs: PackSet,
+    /// The same packs again.
+    pub by_priority: [PackSet; PRIORITIES],
     pub items: u64,
     /// As stored.
     pub bytes: u64,
 }
 
 impl Inventory {
+    /// Its place in [`Self::by_priority`].
+    pub fn level(pack: &Manifest) -> usize {
+        pack.label.priority.min(MAX_PRIORITY).into()
+    }
+
     pub fn add(&mut self, pack: &Manifest) {
         if self.packs.insert(pack.id) {
+            self.by_priority[Self::level(pack)].insert(pack.id);
             self.items += pack.items.len() as u64;
             self.bytes += pack.size();
         }
@@ -138,6 +149,7 @@ impl Inventory {
 
     pub fn remove(&mut self, pack: &Manifest) {
         if self.packs.remove(pack.id) {
+            self.by_priority[Self::level(pack)].remove(pack.id);
             self.items -= pack.items.len() as u64;
             self.bytes -= pack.size();
         }

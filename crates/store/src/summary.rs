@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 
 use corvid_protocol::ids::PackId;
 use corvid_protocol::pack::Manifest;
-use corvid_protocol::vault::Inventory;
+use corvid_protocol::vault::{Inventory, PRIORITIES};
 use rangemap::RangeSet;
 use rusqlite::{Connection, OptionalExtension, Result};
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,18 @@ const ZONE_FILES: u64 = 64;
 /// Of 128 neighbouring packs, those that are stowed.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-    packs: u128,
+    /// A bit for each, by priority.
+    packs: [u128; PRIORITIES],
     items: u64,
     bytes: u64,
     backups: u64,
     backup_bytes: u64,
+}
+
+impl Block {
+    fn all(&self) -> u128 {
+        self.packs.iter().fold(0, |all, packs| all | packs)
+    }
 }
 
 pub type Zone = (u64, u64);
@@ -52,8 +59,15 @@ impl Summary {
     pub fn inventory(&self) -> Inventory {
         let mut all = Inventory::default();
         for (&first, block) in &self.blocks {
-            let bits = (0..u128::BITS).filter(|bit| block.packs >> bit & 1 == 1);
-            all.packs.extend(bits.map(|bit| PackId { seq: first.seq + bit, ..first }));
+            let ids = |packs: u128| {
+                let bits = (0..u128::BITS - packs.leading_zeros())
+                    .filter(move |bit| packs >> bit & 1 == 1);
+                bits.map(|bit| PackId { seq: first.seq + bit, ..first })
+            };
+            all.packs.extend(ids(block.all()));
+            for (level, packs) in all.by_priority.iter_mut().zip(block.packs) {
+                level.extend(ids(packs));
+            }
             (all.items, all.bytes) = (all.items + block.items, all.bytes + block.bytes);
         }
         all
@@ -70,7 +84,7 @@ impl Summary {
     /// Whether it agrees with itself, and the files hold every pack and a backup of each.
     pub fn lacks_nothing(&self, files: &BTreeMap<u64, u64>) -> bool {
         let bytes = self.blocks.values().map(|it| it.bytes + it.backup_bytes).sum::<u64>();
-        self.blocks.values().all(|it| it.backups == u64::from(it.packs.count_ones()))
+        self.blocks.values().all(|it| it.backups == u64::from(it.all().count_ones()))
             && self.spans().all(|span| span.is_in(files))
             && self.spans().map(|span| span.len).sum::<u64>() == bytes
     }
@@ -90,7 +104,7 @@ fn change(total: &mut u64, by: u64, is_added: bool) {
 pub fn has(db: &Connection, pack: PackId) -> Result<bool> {
     let (first, bit) = block_of(pack);
     let block: Option<Block> = table::get_in(db, ENTRY, &Key::Block(first)).optional()?;
-    Ok(block.is_some_and(|block| block.packs & bit != 0))
+    Ok(block.is_some_and(|block| block.all() & bit != 0))
 }
 
 impl Draft {
@@ -114,7 +128,8 @@ impl Draft {
     pub fn count_manifest(&mut self, manifest: &Manifest, is_added: bool) {
         let (first, bit) = block_of(manifest.id);
         let block = self.blocks.entry(first).or_default();
-        block.packs = if is_added { block.packs | bit } else { block.packs & !bit };
+        let packs = &mut block.packs[Inventory::level(manifest)];
+        *packs = if is_added { *packs | bit } else { *packs & !bit };
         change(&mut block.items, manifest.items.len() as u64, is_added);
         change(&mut block.bytes, manifest.size(), is_added);
     }

@@ -6,7 +6,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::node::inspect::{Filter, Inspector};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
-use corvid_formats::scenario::FaultKind;
+use corvid_formats::scenario::{FaultKind, RawItem};
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
@@ -166,5 +166,43 @@ fn a_rovers_small_items_are_saved_and_drained_with_a_part_in_memory_at_a_time() 
     assert_eq!([near, far].map(|node| stored(&world, node)), [2 * ITEMS; 2]);
     assert!(stored(&world, rover).max(stored(&world, mate)) <= 30_000);
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_rovers_stowed_data_leaves_by_priority() -> Outcome {
+    const EACH: usize = 60_000;
+    for is_saved in [false, true] {
+        let mut world = Script::new().rovers(2, "64 GB").landers(1).start();
+        let [rover, mate, lander] = world.ids(["rover-1", "rover-2", "lander-1"]);
+        for priority in [2, 5, 9] {
+            for i in 0..EACH {
+                let (at, name) = (world.now(), format!("raw/{priority}/{i}"));
+                world.put(RawItem { at, node: rover, name, size: 20_000, priority })?;
+                if i % 1000 == 999 {
+                    world.run_for(10 * SECOND)?;
+                }
+            }
+        }
+        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+        world.run_for(10 * MINUTE)?;
+        if is_saved {
+            world.connect(rover, mate, FAST);
+            world.run_for(HOUR)?;
+            assert_eq!(look(&world, rover).catalog().unsaved().0, 0);
+        }
+
+        world.connect(rover, lander, FAST);
+        let mut counts = [0; 3];
+        for _ in 0..60 {
+            assert!(peak(&mut world, &[rover], 20 * SECOND)? < 100_000);
+            let usage = look(&world, lander).catalog().usage("raw/");
+            counts = [9, 5, 2].map(|it| usage.get(&format!("raw/{it}/")).map_or(0, |it| it.0));
+            let is_in_turn = |pair: &[u64]| pair[0] == EACH as u64 || pair[1] == 0;
+            assert!(counts.windows(2).all(is_in_turn), "saved before: {is_saved}, {counts:?}");
+        }
+        assert_eq!(counts, [EACH as u64; 3]);
+        audited(world);
+    }
     Ok(())
 }

@@ -111,3 +111,21 @@ fn searches_and_totals_are_right_as_packs_come_and_go() {
         }
     }
 }
+
+#[test]
+fn a_start_knows_the_priority_of_each_stowed_pack() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    for seq in 0..300 {
+        let mut pack = Sample::new(seq, &[1]);
+        Arc::make_mut(&mut pack.manifest).label.priority = chance(seq, 10) as u8;
+        disk.store.apply(storing(&disk.store, &pack).unwrap());
+    }
+    disk.commit((0..300).map(|seq| Write::Stow(id(seq))).collect());
+    disk.commit(deleting(id(0)));
+    drop(disk);
+    for (level, priority) in Disk::open(dir.path()).store.inventory().by_priority.iter().zip(0..) {
+        let packs = (1..300).filter(|&seq| chance(seq, 10) == priority).map(id);
+        assert!(level.iter().eq(packs), "{priority}");
+    }
+}

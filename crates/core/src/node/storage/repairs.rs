@@ -3,6 +3,7 @@
 //! The loss of an archive concerns every pack that the other has. They take turns in memory, and
 //! one for which no peer has a use goes to the back of the line, so that it cannot starve the rest.
 
+mod line;
 mod losses;
 mod overflow;
 
@@ -44,6 +45,7 @@ pub struct Repairs {
     idle: Option<(Millis, Millis)>,
     pub(super) losses: Losses,
     overflow: overflow::Overflow,
+    line: line::Line,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +54,8 @@ struct Awake {
     items: usize,
     /// Whether it had two keepers then. One that has been repaired since must not hold up the rest.
     can_wait: bool,
+    /// Its place in a rover's [`line`]. It takes no room from a pack of a higher rank.
+    rank: usize,
 }
 
 impl Repairs {
@@ -67,14 +71,16 @@ impl Repairs {
 
     /// Whether packs are waiting for others to leave memory.
     pub fn is_crowded(&self, limits: &SizeLimits) -> bool {
-        !self.waiting.is_empty() && self.room(limits) == 0
+        !self.waiting.is_empty() && self.room(limits, 0) == 0
     }
 
-    fn room(&self, limits: &SizeLimits) -> usize {
-        if self.awake.len() >= MOST_AWAKE {
+    /// How many more items of this rank may be woken.
+    fn room(&self, limits: &SizeLimits, rank: usize) -> usize {
+        let ahead = self.awake.values().filter(|it| it.rank >= rank);
+        if ahead.clone().count() >= MOST_AWAKE {
             return 0;
         }
-        limits.awake_items.saturating_sub(self.awake.values().map(|it| it.items).sum())
+        limits.awake_items.saturating_sub(ahead.map(|it| it.items).sum())
     }
 }
 
@@ -83,6 +89,7 @@ impl StorageMut<'_> {
         self.allow_for_lost_disk();
         if self.cx.spec().role == Role::Rover {
             self.stow_overflow();
+            self.line_up_for_newcomers();
         }
         if self.storage.repairs.waiting.is_empty() {
             self.storage.repairs.idle = None;
@@ -92,37 +99,28 @@ impl StorageMut<'_> {
         if !self.cx.is_due(self.storage.repairs.next_turn.max(rest.map_or(0, |(_, until)| until))) {
             return;
         }
-        if self.storage.repairs.room(&self.cx.limits) == 0 {
+        if self.storage.repairs.room(&self.cx.limits, 0) == 0 {
             self.make_way();
         }
-        let mut room = self.storage.repairs.room(&self.cx.limits).min(self.cx.limits.turn_items);
-        self.storage.repairs.next_turn = self.cx.now + if room == 0 { FULL_GAP } else { TURN_GAP };
-        while room > 0
-            && self.storage.repairs.awake.len() < MOST_AWAKE
-            && let Some(pack) = self.next_in_line()
+        let (mut line, mut woken) = (self.line_up(), 0);
+        while woken < self.cx.limits.turn_items
+            && let Some((rank, pack)) = self.next_in_line(&mut line)
         {
             self.review_pack(pack, false);
             let items =
                 self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
-            let can_wait =
-                self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_sound(it));
-            self.storage.repairs.awake.insert(pack, Awake { woken: self.cx.now, items, can_wait });
-            room = room.saturating_sub(items);
+            let entry = Awake { woken: self.cx.now, items, can_wait: self.is_sound(pack), rank };
+            self.storage.repairs.awake.insert(pack, entry);
+            woken += items;
         }
+        self.storage.repairs.next_turn = self.cx.now + if woken == 0 { FULL_GAP } else { TURN_GAP };
         if !self.storage.repairs.waiting.is_empty() {
             self.cx.wake_at(self.storage.repairs.next_turn);
         }
     }
 
-    fn next_in_line(&mut self) -> Option<PackId> {
-        let is_rover = self.cx.spec().role == Role::Rover;
-        is_rover.then(|| self.next_endangered()).flatten().or_else(|| {
-            let repairs = &mut self.storage.repairs;
-            let pack = repairs.waiting.take_from(repairs.next)?;
-            repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
-            repairs.endangered.remove(pack);
-            Some(pack)
-        })
+    fn is_sound(&self, pack: PackId) -> bool {
+        self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_sound(it))
     }
 
     fn is_endangered_pack_waiting(&mut self) -> bool {
@@ -145,7 +143,9 @@ impl StorageMut<'_> {
             self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
         let may_linger = among_rovers && !self.is_endangered_pack_waiting();
         let mut is_idle = true;
-        for (pack, entry @ Awake { woken, can_wait, .. }) in
+        let lowest_with_room =
+            (0..line::RANKS).find(|&it| self.storage.repairs.room(&self.cx.limits, it + 1) > 0);
+        for (pack, entry @ Awake { woken, can_wait, rank, .. }) in
             std::mem::take(&mut self.storage.repairs.awake)
         {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
@@ -162,7 +162,10 @@ impl StorageMut<'_> {
                 .is_some_and(|cell| self.is_at_rest(cell) && !self.must_move_on(cell));
             is_idle &= can_wait && !at_rest && !moving.contains(&pack);
             let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
-            let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
+            let passed_over = match self.transport.is_in_touch() {
+                true => woken + patience <= self.cx.now,
+                false => Some(rank) < lowest_with_room,
+            };
             if moving.contains(&pack)
                 || self.storage.shelf.to_recheck.contains(pack)
                 || !at_rest && !passed_over
@@ -173,6 +176,9 @@ impl StorageMut<'_> {
                 && self.storage.shelf.stowed.vault.has(pack)
             {
                 self.stow(pack);
+                if !self.transport.is_in_touch() {
+                    self.storage.repairs.line.had_turn.remove(pack);
+                }
             }
         }
         let (now, idle) = (self.cx.now, &mut self.storage.repairs.idle);

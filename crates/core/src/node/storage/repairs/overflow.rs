@@ -26,9 +26,6 @@ pub struct Overflow {
     /// The last search was to leave this many items in memory, or had more to do if it is 0.
     items_left: usize,
     next_waking: Millis,
-    /// Where the line of those that lack a second keeper goes on, and whether it had the last turn.
-    next_endangered: PackId,
-    was_endangered: bool,
 }
 
 impl Storage {
@@ -62,13 +59,13 @@ impl StorageMut<'_> {
         }
     }
 
-    /// What is saved goes first, then the lowest priority, and then the oldest.
+    /// What would leave last goes first, and of that the oldest.
     fn find_overflow(&mut self) {
         let (items, limits) = (self.storage.shelf.item_count, self.cx.limits);
         let rank = |stored: &Stored| {
-            let (manifest, is_unsaved) = (&stored.manifest, !stored.saved);
+            let manifest = &stored.manifest;
             (
-                is_unsaved,
+                manifest.label.is_urgent_raw() || !self.is_sound(manifest.id),
                 manifest.label.priority,
                 stored.usage.arrived,
                 manifest.id,
@@ -126,24 +123,6 @@ impl StorageMut<'_> {
             self.review_pack(pack, false);
         }
         self.storage.repairs.overflow.next_waking = self.cx.now + TURN_GAP;
-    }
-
-    /// Every other pack that a rover wakes lacks a second keeper, if any does. Any peer may take those.
-    pub(super) fn next_endangered(&mut self) -> Option<PackId> {
-        let has_turn = !self.storage.repairs.overflow.was_endangered;
-        self.storage.repairs.overflow.was_endangered = has_turn;
-        let repairs = &mut self.storage.repairs;
-        while has_turn
-            && let Some(pack) = repairs.endangered.take_from(repairs.overflow.next_endangered)
-        {
-            if self.cx.ledger.pack(pack).is_none_or(|it| !self.cx.suspects.is_sound(it)) {
-                repairs.overflow.next_endangered =
-                    PackId { seq: pack.seq.saturating_add(1), ..pack };
-                repairs.waiting.remove(pack);
-                return Some(pack);
-            }
-        }
-        None
     }
 }
 
