@@ -83,11 +83,12 @@ impl Stowed {
 
     /// The copies of a name: those in memory, and then any that are stowed.
     pub fn copies<'a>(&'a self, name: NameKey, in_memory: &'a [Place]) -> &'a [Place] {
+        if let Some(places) = self.copies.get(&name) {
+            return places;
+        }
         let packs = self.packs_with(name);
         if packs.is_empty() {
             return in_memory;
-        } else if let Some(places) = self.copies.get(&name) {
-            return places;
         }
         let mut places = in_memory.to_vec();
         for slot in packs.into_iter().filter_map(|pack| self.slot(pack)) {
