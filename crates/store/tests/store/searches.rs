@@ -6,10 +6,11 @@ use std::sync::Arc;
 use corvid_protocol::ids::{NameKey, PackId};
 use corvid_protocol::io::Write;
 use corvid_protocol::pack::{Item, Origin, Stamp};
+use corvid_protocol::record::Record;
 use corvid_protocol::vault::{Clue, Share, Vault};
 use corvid_store::Inspection;
 
-use crate::support::{Disk, Sample, deleting, id, storing};
+use crate::support::{Disk, MB, Sample, deleting, id, storing};
 
 const PACKS: u32 = 60;
 
@@ -127,5 +128,32 @@ fn a_start_knows_the_priority_of_each_stowed_pack() {
     for (level, priority) in Disk::open(dir.path()).store.inventory().by_priority.iter().zip(0..) {
         let packs = (1..300).filter(|&seq| chance(seq, 10) == priority).map(id);
         assert!(level.iter().eq(packs), "{priority}");
+    }
+}
+
+#[test]
+fn a_rotten_row_of_a_stowed_pack_is_found_soon_after_a_start_that_passed_over_it() {
+    for kind in ["00", "01"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut disk = Disk::open(dir.path());
+        (0..3).for_each(|seq| disk.put(&Sample::new(seq, &[1])));
+        // Too large for a start to check all of it.
+        let padding = |k| Write::Put(Record::DepartedCompressed(k, 1, vec![7; MB]));
+        disk.commit((0..17).map(padding).chain((0..3).map(|seq| Write::Stow(id(seq)))).collect());
+        drop(disk);
+        let last = format!("SELECT max(id) FROM stowage WHERE substr(key, 1, 1) = x'{kind}'");
+        let rot = format!("UPDATE stowage SET checksum = ~checksum WHERE id = ({last})");
+        let database = rusqlite::Connection::open(dir.path().join("records.db")).unwrap();
+        assert_eq!(database.execute(&rot, []), Ok(1));
+        drop(database);
+
+        let mut disk = Disk::open(dir.path());
+        assert_eq!(disk.damage, []);
+        assert!(disk.committer.catch_up().is_err());
+        drop(disk);
+        let disk = Disk::open(dir.path());
+        assert!(disk.damage != [] && disk.read(id(2)).unwrap() == Sample::new(2, &[1]).bytes);
+        drop(disk);
+        assert_eq!(Inspection::open(dir.path()).unwrap().damage, []);
     }
 }
