@@ -16,7 +16,7 @@ Only the last was built.
 | Stow what is at rest, as a lander does | Nothing on a cut-off rover is at rest. What is, it deletes. |
 | **Stow the raw data that it must keep, once it has over 50,000 items** | A lander's stowed packs that need a repair already take turns in memory, 20,000 items at a time. A rover's backlog joins that line. |
 
-What stays in memory is the unsaved, the urgent and the new, in that order. Every other pack that is woken lacks a second keeper, if any does, since a passing rover can take only those.
+What stays in memory is what a contact carries first, and stowed packs are [woken in that order](#the-order-of-waking).
 A pack that may be deleted is woken for good, and so falls under the limit on a rover's cache. The backlog that a rover tells of, and its runway, count the stowed packs.
 
 ## Figures
@@ -34,9 +34,24 @@ A pack that may be deleted is woken for good, and so falls under the limit on a 
 The last column also has the [quicker lookups](an-index-that-checks-itself.md#wrong-guesses). Draining misses the goal in this build, and a release build was not measured.
 What makes that peak was not traced. The cache's 30,000 items and the book's new pages are likely parts.
 
+## The order of waking
+
+At first, stowed packs were woken by id. A simulated rover with 60,000 items each of priority 2, 5 and 9 then sent 4,608 of priority 2 while half of priority 9 waited.
+Now the lander has all of one priority before any of the next, also after a restart, and if another rover has had them all first.
+
+| Option | Verdict |
+| --- | --- |
+| Never stow urgent data | Memory is unbounded again, and lower priorities still go by id. |
+| Learn the priorities from the manifests at a start | The order is wrong for the minutes that this takes, and a rover may wake just for a contact. |
+| Always wake the most urgent | Those that no peer in reach takes starve the rest. |
+| **Priorities in the store's summary, and one turn for each pack in a round** | Built. A peer that comes into reach gives another turn to the packs that it may take. |
+
+A pack's room among the 20,000 items counts only those of its rank or above, since less urgent ones that are in a link's queue cannot be stowed.
+So each rank can add up to 20,000 for a while. A pack that loses a keeper after its turn waits for the next round or the next peer.
+
 ## The price
 
-- Stowed packs leave in the order of their ids, whatever their priority, and at most 1,000 items a second.
+- Stowed packs leave at no more than 1,000 items a second. A link that is faster fills up with less urgent ones that are in memory.
 - Each stowed item costs [a page of the index](an-index-that-checks-itself.md#what-stands-in-the-way): 5.7 kB were written for each of the first 1.3 million. That is over a quarter of a spectrum, and deleting it costs as much again.
 - A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.
 - Results, pinned copies and the packs under a prefix that is being sealed are not bounded by this.

@@ -49,6 +49,11 @@ If not, the start recounts. It also does on a database of up to 16 MiB, where th
 - **That a lookup of 25 µs would not matter while the Bloom filter fills.** The lander of the gauge has nothing in memory. A rover with 70,000 items there took 7.5 CPU s to start,
   since each name is looked up several times. An answer is now remembered until the filter is whole, and a leaf is read without copying its keys.
 - **That a search's failure already stopped its answer.** That held only on the node's thread. `usage` runs beside it, and would have given a short total before the node started again.
+- **That a commit fits in the reserve.** Each item that joins or leaves the index costs the log a page. A lander of 200,000 datasets that was upgraded with 2 MB free or less
+  failed every commit that stowed, and started again without end. Deleting 20,000 stowed items at once failed too. Now a commit without room stows nothing,
+  and first moves the packs that it deletes back among the records, one transaction each. That changes no fact, so the commit itself is still all or nothing.
+- **That the scrub finds a rotten stowed row soon enough.** `fsck` named the damage, a restart did not repair it, and every backup failed its check for up to 7 sols.
+  The rows are now read after the index, beside the node's work.
 
 ## What stands in the way
 
