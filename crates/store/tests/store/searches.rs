@@ -152,7 +152,7 @@ fn a_rotten_row_of_a_stowed_pack_is_found_soon_after_a_start_that_passed_over_it
         assert!(disk.committer.catch_up().is_err());
         drop(disk);
         let disk = Disk::open(dir.path());
-        assert!(disk.damage != [] && disk.read(id(2)).unwrap() == Sample::new(2, &[1]).bytes);
+        assert!(!disk.damage.is_empty() && disk.read(id(2)).unwrap() == Sample::new(2, &[1]).bytes);
         drop(disk);
         assert_eq!(Inspection::open(dir.path()).unwrap().damage, []);
     }
