@@ -5,7 +5,7 @@
 In `orbiter-only` one relay meets 55 nodes at once, for ten minutes every two hours. On 63 processes at 200 times the speed it [fell behind](../runs/targets-of-0.5.0.md#on-real-processes), and 61% were on time.
 In the simulator its core took 2.86 CPU seconds in its worst minute. That minute lasts 0.3 s at that speed, which is therefore the goal.
 
-[A probe](a-hubs-cost.probe.patch) gives `sim --costs`, which times each node's core. All figures below are of a build for profiling, with the probe, on a host with two to four busy threads for each core.
+[A probe](a-hubs-cost.probe.patch) gives `sim --costs`, which times each node's core. The tables below are of a build for profiling, with the probe, on a host with two to four busy threads for each core.
 That inflates them: the same minute took 14.7 s. Each is of one run, so trust only large ratios.
 
 ## What each change gains
@@ -39,7 +39,8 @@ A rest that grows with the weighings would need no threshold. It was not tried: 
 
 ## The floor, and what is left
 
-The plan's home merges the same facts and files the same results, with two peers. Its worst minute is 0.15 s in the same runs, so that is about the floor. **The goal has not been shown to be met.** It needs a release build on a quiet host.
+The plan's home merges the same facts and files the same results, with two peers. In [release builds on a quiet machine](../runs/costs-at-real-size.md) its worst minute is 0.07 to 0.08 s, so that is about the floor.
+There the relay's took 0.322, 0.319 and 0.334 s, against 2.33, 2.24 and 2.32 in 0.6.0. **The goal is missed by 7%.**
 A new session still weighs every pressing pack, and a pass opens 55 within a minute.
 
 A real relay was profiled through the first two passes, at 100 times the speed, with all but the last change. It took 4.1 CPU seconds.

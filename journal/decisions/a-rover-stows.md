@@ -21,17 +21,18 @@ A pack that may be deleted is woken for good, and so falls under the limit on a 
 
 ## Figures
 
-`bench/old_store.py`, one run each at a load of 60 to 140. "Before" is a release build. The others are builds for tests, of which 42 MB are the program's own pages.
+These are the medians of [three runs of release builds on a quiet machine](../runs/costs-at-real-size.md).
 
-| | Before | 50,000 kept in memory | 30,000 kept, as now |
-| --- | --: | --: | --: |
-| Items | 2,900,000 | 2,900,000 | 600,000 |
-| Peak while cut off, MB | 1,170 | 123, as at 1.3 million | 108 |
-| Taking the puts, CPU s | 30 | 247 | 33 |
-| A start, CPU s and MB | 40 and 1,220 | 7.5 and 92 | 1.1 and 85 |
-| Peak while draining to two landers, MB | 1,220 | 162, in a run that was stopped | **140** |
+| Items | Before: 600,000 | 2,900,000 | Now: 600,000 | 2,900,000 |
+| --- | --: | --: | --: | --: |
+| Peak while cut off, MB | 288 | 1,164 | 102 | 106 |
+| Taking the puts, CPU s | 6 | 29 | 21 | 144 |
+| A start after a kill, s and MB | 6.4 and 284 | 30 and 1,211 | 0.9 and 79 | 1.0 and 81 |
+| Draining to two landers, s | 30 | | 53 | |
+| Peak while draining, MB | 309 | | **138** | |
 
-The last column also has the [quicker lookups](an-index-that-checks-itself.md#wrong-guesses). Draining misses the goal in this build, and a release build was not measured.
+The rover keeps 30,000 items in memory. With 50,000, a build for tests had 123 MB while cut off and 162 while draining, against 108 and 140 with 30,000.
+Draining missed the goal in two of the three runs, with 138, 146 and 126 MB.
 What makes that peak was not traced. The cache's 30,000 items and the book's new pages are likely parts.
 
 ## The order of waking
@@ -51,6 +52,7 @@ So each rank can add up to 20,000 for a while. A pack that loses a keeper after 
 
 ## The price
 
+- With a large backlog, a tiny put takes five times the processor time, and a drain over loopback 1.8 times as long.
 - Stowed packs leave at no more than 1,000 items a second. A link that is faster fills up with less urgent ones that are in memory.
 - Each stowed item costs [a page of the index](an-index-that-checks-itself.md#what-stands-in-the-way): 5.7 kB were written for each of the first 1.3 million. That is over a quarter of a spectrum, and deleting it costs as much again.
 - A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.

@@ -9,20 +9,19 @@ Once every read checks itself, a start has no need to.
 
 ## Figures
 
-`bench/old_store.py`, on tmpfs, at a load of 60 to 140 on 32 cores. "Before" is a release build, and "now" a build for tests (`opt-level = 1`), so the gain is understated.
-Searches are the best of three, and starts are single runs. Packs have 16 items.
+These are the medians of [three runs of release builds on a quiet machine](../runs/costs-at-real-size.md#full-stores), on tmpfs. Packs have 16 items.
 
 | Datasets | Before: 200,000 | 2,000,000 | Now: 200,000 | 2,000,000 | Floor |
 | --- | --: | --: | --: | --: | --- |
-| `usage`, s | 0.32 | 3.9 | 0.004 | 0.002 | One call: 0.001 |
-| `ls --since`, no match, s | 0.49 | 3.4 | 0.001 | 0.001 | The same |
-| `ls -a`, no match, s | 0.55 | 3.1 | 0.001 | 0.001 | The same |
-| Start after a stop, CPU s | 0.48 | 3.9 | 0.06 | 0.15 | An empty store, and the list of files |
-| Start after a kill, CPU s | 0.44 | 4.0 | 0.06 | 0.23 | |
-| Database, MB | 38 | 396 | 39 | 418, of which 100 are free | |
+| `usage`, s | 0.21 | 2.4 | 0.001 | 0.001 | One call: 0.001 |
+| `ls --since`, no match, s | 0.20 | 2.0 | 0.001 | 0.001 | The same |
+| `ls -a`, no match, s | 0.21 | 2.1 | 0.001 | 0.001 | The same |
+| Start after a stop, s | 0.25 | 1.8 | 0.06 | 0.10 | An empty store, and the list of files |
+| Start after a kill, s | 0.25 | 1.9 | 0.07 | 0.10 | |
+| Database, MB | 38 | 394 | 31 | 322 | |
 
 The searches' gain is the tree's alone, and the start's is that of the summary and the separate table.
-The first start converted the 2 million in about a minute, and wrote 3.9 GB. No larger store was timed.
+In a build for tests on a loaded host, the first start converted 2 million in about a minute, wrote 3.9 GB, and left 418 MB, of which 100 were free. No larger store was timed.
 
 ## Options
 
@@ -59,7 +58,7 @@ If not, the start recounts. It also does on a database of up to 16 MiB, where th
 
 - **A start lists every file,** to notice a restore and to free what a crash left. That was 3 µs a file on [the archive of a year](starting-on-an-old-store.md), and at full size each pack has one.
   The gauge's packs share files, so it does not show this. A lander with 220,000 files would need 0.7 CPU s more, and an archive that releases nothing over a minute after 669 sols.
-- **The core still weighs each stowed pack at a start.** That is most of the 0.09 s by which the two sizes differ: 0.8 µs a pack. Going by runs of equal tokens would level it.
+- **The core still weighs each stowed pack at a start.** That is most of what the two sizes differ by: 0.04 s, or 0.4 µs a pack. Going by runs of equal tokens would level it.
 - A start still reads the book's pages and the filed volumes.
 - **The tree by hash costs a page for each item,** in the log and again in the database, as the old index did. A lander wrote 6.2 kB for each item that it took in and stowed at 2 million, and before 9.2 kB at 3 million. Those are not the same stores.
   Holding 250,000 new keys in memory and writing them in order should cut that 25 times for stowing, but not for deleting. That was worked out and not built.

@@ -54,6 +54,7 @@ A later profile had 28 of about 60 ms in `read`, and 3 in the sum. A fifth of th
 | 2 MiB | 275 | 14 to 16 | 6 |
 
 With writes of 256 KiB, three times 300 runs took 57, 56 and 57 ms each, against 76 and 76. A third trial of the old build was cut off by its time limit. These are builds of the test profile at a load of over 100, and differ in other work too.
+[Release builds on a quiet machine](../runs/costs-at-real-size.md) took 45, 46 and 47 ms, against 428, 435 and 445 for 0.6.0.
 **The floor** is that reading, and about 5 ms, computed, for a frame's hash and copies and a shell. The aim of 30 ms is still not met.
 
 ## What is left

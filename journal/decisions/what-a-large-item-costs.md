@@ -3,6 +3,7 @@
 ## The problem
 
 A put that went to two landers took the rover 4.6 CPU seconds a GB, and receiving took 2.7. The aims were 2.0 and 1.3, against floors of 1.4 and 0.9. **Neither is met.**
+On [a quiet machine](../runs/costs-at-real-size.md), the rover took 5.06, 5.23 and 4.94, against 6.15, 5.33 and 5.99 for 0.6.0. A lander took 2.79, 2.59 and 2.54, against 4.62, 2.43 and 2.74, which shows no gain.
 
 ## The floor
 

@@ -65,6 +65,7 @@ If no process of a task has used the processor since the last check, the task ha
 | --- | --- | --- |
 | 0.6.0 | 5.4; 5.5; 5.4 | 6.3; 6.5; 6.3 |
 | Now | 0.6; 0.7; 0.7 | 1.5; 1.6; 1.6 |
+| [A later build, on a quiet machine](../runs/costs-at-real-size.md) | | 1.4; 1.3; 1.6 |
 
 What is left is waking: ten times a second in the warden, at 60 µs each, and about sixteen in the node. So those ten alone are **the floor** while a task that wakes is seen within 100 ms, and they are over the aim. A busy task is still checked in full, with one search for its processes in place of three.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With an item of 100 kB each second, a model that measured real sizes found 2.8 bytes on the device for each byte kept, and ten flushes an item on each node. The aim was 1.5.
-**It is not met: 2.4 became 2.0,** by `bench/run bytes`, which gives a rover and two landers an ext4 each. The first figure had another set-up.
+**It is not met: 2.4 became 2.0,** by `bench/run bytes`, which gives a rover and two landers an ext4 each. The first figure had another set-up. [A quiet machine](../runs/costs-at-real-size.md) gave the same.
 
 ## What each flush is for
 
