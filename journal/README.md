@@ -179,6 +179,7 @@ These are measurements and checks, with their methods.
 - [A thousand processes on one machine](runs/thousand-processes.md)
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
+- [Costs at real size](runs/costs-at-real-size.md)
 - [Every script, after the work on the known losses](runs/every-script-after-the-known-losses.md)
 - [Flying the year](runs/flying-the-year.md)
 - [Leads that were ruled out](runs/leads-ruled-out.md)
