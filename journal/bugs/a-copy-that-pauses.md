@@ -38,7 +38,8 @@ One file that is unknown ends the kind's whole vouch. To leave only that file ou
 **Cost.** If the authority lacks the program, or has another build, each node's first installation takes the command. Whoever installs by hand has a shell there, and `init` names the command. Nodes keep the vouches that they have.
 A rehearsal's fleet has no authority, and still takes what is on the operator's machine.
 
-**What is left.** No hash covers a program that is found on `PATH`, or a folder. And a vouch that somebody gives for a cut copy is believed.
+**What is left.** No hash covers a program that is found on `PATH`, or a folder. A cut copy still vouches for itself in `/bin` or `/usr/bin`, and wherever the authority's sample is cut alike.
+Each of those two has a `known_issue_` test. And a vouch that somebody gives for a cut copy is believed.
 
 **Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` and `a_cut_copy_does_not_run_though_it_is_there_before_its_kind`, in crates/deploy/tests/programs.rs.
 The second replaces a test in which the authority's own file was the cut one, which no rule can tell from a whole one.

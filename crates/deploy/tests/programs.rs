@@ -365,6 +365,28 @@ fn a_cut_copy_does_not_run_though_it_is_there_before_its_kind() {
 }
 
 #[test]
+#[should_panic(expected = "a cut copy runs")]
+fn known_issue_nor_if_the_authority_has_the_same_cut_copy() {
+    let node = Node(TempDir::new().unwrap());
+    node.write("sh", "1");
+    node.write("script", "half");
+    node.sign(1);
+    assert!(!node.runs_after_a_start(), "a cut copy runs");
+}
+
+#[test]
+#[should_panic(expected = "a cut copy runs")]
+fn known_issue_nor_if_it_is_among_the_systems_programs() {
+    let node = Node(TempDir::new().unwrap());
+    // The node goes by how the path begins, so the test need not write there.
+    let path = format!("/usr/bin/../..{}", node.path("script").display());
+    node.write("script", "half and half");
+    node.sign_command(1, &[path.into()], &[]);
+    node.write("script", "half");
+    assert!(!node.runs_after_a_start(), "a cut copy runs");
+}
+
+#[test]
 fn nor_does_one_that_a_command_comes_to_name_inside_a_script() {
     let node = Node::at_version_1();
     let (script, folder) = (format!("cat {} | sort", node.path("table").display()), node.path(""));
