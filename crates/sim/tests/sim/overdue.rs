@@ -50,6 +50,32 @@ fn what_a_destroyed_lander_kept_is_copied_once_within_two_hours() -> Outcome {
 }
 
 #[test]
+fn with_third_copies_only_what_is_left_on_one_disk_is_copied_and_as_soon() -> Outcome {
+    // Two landers make no third copies. With one left, the copies go to rovers.
+    for (landers, lost, copies) in [(2, 1, 1), (3, 1, 0), (3, 2, 1)] {
+        let mut world = Script::new().rovers(4, "64 GB").landers(landers).start();
+        let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+        world.connect_all(&nodes[4..], FAST);
+        (0..ITEMS).try_for_each(|i| world.put_now(nodes[4], &format!("raw/{i}"), ITEM_BYTES))?;
+        world.run_for(2 * HOUR)?;
+        world.cut_all(&nodes[4..]);
+        world.connect_all(&nodes, FAST);
+        world.run_for(5 * HOUR)?;
+        let (case, at_rest) = (format!("{lost} of {landers}"), u64::from(landers - 1));
+        assert_eq!(world.payload_bytes(), at_rest * ITEMS * ITEM_BYTES, "{case}");
+        for &node in &nodes[4..4 + lost] {
+            world.inject(node, FaultKind::Destroy);
+        }
+        assert_eq!(is_repaired(&world), copies == 0, "{case}");
+        assert!(world.wait_for(2 * HOUR, is_repaired)?, "{case}");
+        world.run_for(10 * HOUR)?;
+        assert_eq!(world.payload_bytes(), (at_rest + copies) * ITEMS * ITEM_BYTES, "{case}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_lander_that_is_cut_off_with_a_team_copies_nothing() -> Outcome {
     let (mut world, nodes) = at_rest(Script::new(), 3)?;
     world.cut_all(&nodes);

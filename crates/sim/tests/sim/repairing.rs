@@ -312,8 +312,17 @@ fn repair_after_meeting_only_a_rover_for(spans: &[Millis]) -> Outcome {
 
 #[test]
 fn a_repair_crosses_a_relay_that_is_full_of_packs_for_a_full_archive() -> Outcome {
-    let script = Script::new().landers(2).nodes("archive", 1, "storage = '800 MB'");
-    let script = script.settings("third_copies = false");
+    repair_across_a_full_relay(Script::new().settings("third_copies = false"), 30)
+}
+
+#[test]
+fn so_it_does_with_third_copies() -> Outcome {
+    repair_across_a_full_relay(Script::new(), 45)
+}
+
+/// The second lander has `fewer_than` so many of the 45 items when the first is wiped.
+fn repair_across_a_full_relay(script: Script, fewer_than: usize) -> Outcome {
+    let script = script.landers(2).nodes("archive", 1, "storage = '800 MB'");
     let mut world = script.nodes("relay", 1, "storage = '480 MB'").start();
     let all @ [archive, relay, wiped, other] =
         world.ids(["archive-1", "relay-1", "lander-1", "lander-2"]);
@@ -322,8 +331,9 @@ fn a_repair_crosses_a_relay_that_is_full_of_packs_for_a_full_archive() -> Outcom
     put(&mut world, wiped, "raw", 45)?;
     world.connect_all(&all[1..], FAST);
     world.run_for(3 * HOUR)?;
-    assert!(count(&world, other, "raw") < 30);
+    assert!(count(&world, other, "raw") < fewer_than);
     world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+    assert!(!world.audit().unrepaired().is_empty());
     world.run_for(6 * HOUR)?;
     assert_eq!(world.audit().unrepaired().len(), 0);
     audited(world);
