@@ -183,6 +183,7 @@ fn main() -> ExitCode {
             joblib_keeps_its_arrays_out_of_a_small_memory_limit,
         ],
         pauses: [
+            a_run_ends_though_its_warden_is_stopped_and_never_continued,
             a_standstill_takes_nothing_from_the_time_limit,
             a_leap_of_the_clock_within_a_check_gives_no_result,
             a_run_that_somebody_else_pauses_does_not_count,
