@@ -134,6 +134,12 @@ impl Auditor {
         runs.map(|run| run.node).collect()
     }
 
+    /// The same for those that gave output.
+    pub fn finishers(&self, name: &str) -> Vec<NodeId> {
+        let runs = self.tasks.named(name).into_iter().flat_map(|t| &self.progress.journeys[t].runs);
+        runs.filter(|run| run.gave_output).map(|run| run.node).collect()
+    }
+
     /// Whether this task's output has been readable on one of its `deliver` nodes.
     pub fn was_delivered(&self, name: &str, node: NodeId) -> bool {
         self.tasks

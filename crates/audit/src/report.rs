@@ -155,6 +155,8 @@ impl Refusals {
 pub struct Leases {
     pub minted: u64,
     pub claimed: u64,
+    /// Leases that holders added.
+    pub renewed: u64,
     /// Claims with no record of the lease that they replaced.
     pub unchecked: u64,
 }

@@ -14,7 +14,7 @@ use crate::tasks::{PerTask, Source, Task};
 
 impl Auditor {
     pub fn finish(mut self, totals: Totals) -> Report {
-        self.check_the_end();
+        self.review(self.end);
         let (deliveries, deliveries_by_node) = self.deliveries();
         let mut report = Report {
             nodes: self.fleet.nodes.len(),
@@ -72,13 +72,15 @@ impl Auditor {
         });
     }
 
-    fn check_the_end(&mut self) {
+    /// The checks that need the whole story. Make them also before a fault that would excuse the past.
+    pub fn review(&mut self, end: Millis) {
         self.note_rotted_names();
         let Self { tasks, copies, accepted, answers, findings, disk_losses, .. } = self;
-        findings.scene = (self.end, None);
+        findings.scene = (end, None);
+        (answers.recomputed, answers.undetected, answers.flagged_too_late) = (0, 0, 0);
         self.agreement.finish(findings);
         tasks.with_all_behind(tasks.with_derived(), |task, inputs| {
-            accepted.finish(task, self.end, copies, tasks, findings);
+            accepted.finish(task, end, copies, tasks, findings);
             answers.judge(task, inputs, tasks, disk_losses, accepted, findings);
             if tasks.seals.is_empty() || !answers.may_lack_an_input(task) {
                 accepted.check_release(task, copies, tasks, findings);

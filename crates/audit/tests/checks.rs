@@ -6,7 +6,7 @@ use corvid_audit::Report;
 use corvid_audit::evidence::{Evidence, Run};
 use corvid_audit::report::Violations;
 use corvid_core::ids::{Hash, NodeId, RunId};
-use corvid_core::io::Notice;
+use corvid_core::io::{Lease, Notice};
 use corvid_core::pack::{Origin, SharedManifest};
 use corvid_core::time::MINUTE;
 use corvid_formats::scenario::FaultKind;
@@ -126,6 +126,21 @@ fn a_mismatch_must_be_flagged() {
 }
 
 #[test]
+fn a_review_finds_a_mismatch_that_the_loss_of_the_home_would_hide() {
+    for is_reviewed in [false, true] {
+        let rivals = [stored(0, result(0, "t")), stored(0, result(1, "other"))];
+        let mut auditor =
+            auditor_after(&Setting { blocks: "", nodes: "", task: "name = 't'" }, rivals);
+        if is_reviewed {
+            auditor.review(20 * MINUTE);
+        }
+        auditor.observe(20 * MINUTE, NodeId(0), Evidence::DiskReplaced(Vec::new()));
+        let found = auditor.finish(Default::default()).violations;
+        assert_eq!(found, Violations { accepted: is_reviewed.into(), ..CLEAN });
+    }
+}
+
+#[test]
 fn wrong_bytes_are_excused_only_by_a_fault_on_the_node_that_made_them() {
     let with_fault_on = |faulty| {
         let run = Run { name: "t".into(), began: 0, output: Some(Hash::of(b"wrong")) };
@@ -150,6 +165,45 @@ fn a_node_may_be_found_faulty_only_after_a_fault_of_its_own() {
     for entries in [[fault(0), blame()], [blame(), fault(1)]] {
         assert_eq!(audit(entries).violations, Violations { wrong_answer: 1, ..CLEAN });
     }
+}
+
+#[test]
+fn a_steady_kind_may_not_be_found_to_vary() {
+    let broken = |kind: &str| audit([told(0, 0, Notice::Varies(kind.into()))]).violations;
+    assert_eq!(["work", "work@2", "other"].map(|it| broken(it).wrong_answer), [1, 1, 0]);
+    let after = |spoilt, retired| {
+        let faults = (0..spoilt).map(|it| (0, it, Evidence::WrongResults { lasting: MINUTE }));
+        let gone = (0..retired).map(|it| told(0, 0, Notice::Retired(NodeId(2 - it))));
+        let story = faults.chain(gone).chain([told(0, 0, Notice::Varies("work".into()))]);
+        audit(story).violations.wrong_answer
+    };
+    assert_eq!([after(1, 0), after(2, 0), after(1, 1), after(1, 2), after(0, 2)], [1, 0, 1, 0, 1]);
+}
+
+#[test]
+fn a_node_checks_one_task_only_so_often() {
+    let broken = |first: Option<Entry>, count, gap| {
+        let check =
+            |at| (at, 1, Evidence::Checked(Run { name: "t".into(), began: at, output: None }));
+        audit(first.into_iter().chain((0..count).map(|i| check(i * gap)))).violations.wrong_answer
+    };
+    assert_eq!([8, 9].map(|count| broken(None, count, 60 * MINUTE)), [0, 1]);
+    // The verdict counts as one.
+    let blame = || Some(told(0, 0, Notice::Faulty(NodeId(1))));
+    assert_eq!([broken(blame(), 20, 60 * MINUTE), broken(blame(), 9, MINUTE)], [1, 2]);
+}
+
+#[test]
+fn a_claim_waits_for_an_added_lease_that_its_node_wrote_or_had_heard_of() {
+    let lease = Lease { clock: start(2), end_s: 2_000 };
+    let broken = |claimant, leases: &[Lease], at_s| {
+        let (now, leases, clock) = (u64::from(at_s) * 1_000, leases.to_vec(), start(claimant));
+        let added = told(600_000, 2, Notice::Renewed { task: TASK, lease });
+        let heard = told(now, claimant, Notice::Outwaited { first: TASK, leases, clock, now });
+        audit([leased(0, 0, 0, 600), added, heard, leased(at_s, claimant, 1, 600)]).violations.lease
+    };
+    assert_eq!([broken(1, &[], 1_999), broken(2, &[], 1_999), broken(2, &[], 2_000)], [0, 1, 0]);
+    assert_eq!([broken(1, &[lease], 1_999), broken(1, &[lease], 2_000)], [1, 0]);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 mod bench;
 
 use std::alloc::System;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 
 use corvid_core::ids::{Hash, NodeId};
@@ -82,6 +82,7 @@ fn play_with(
     nodes[1].command(0, pin).unwrap();
 
     let (mut events, mut now, mut mailed) = (VecDeque::new(), 0, 0);
+    let mut checks = BTreeMap::new();
     for _ in 0..3000 {
         let (a, b) = (rng.random_range(0..NODES), rng.random_range(0..NODES));
         let next = events.pop_front();
@@ -111,6 +112,9 @@ fn play_with(
                 }
                 Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest))),
                 Effect::Run(Job { id, name, run, .. }) => {
+                    let checked = checks.entry((at, name.clone())).or_insert(0);
+                    *checked += u32::from(run.is_check());
+                    assert!(*checked <= 8, "{name} is checked again and again");
                     assert!(run.is_check() || run.attempt < 20, "{name} is run again and again");
                     Some((
                         at,

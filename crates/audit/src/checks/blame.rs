@@ -1,11 +1,16 @@
-//! No node is found faulty that has only ever computed rightly.
+//! No sound node is found faulty, no steady kind is found to vary, and no check repeats without end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_core::ids::NodeId;
-use corvid_core::time::Millis;
+use corvid_core::time::{HOUR, Millis, SOL};
+use rustc_hash::FxHashMap;
 
 use crate::findings::{Findings, Promise, names};
+use crate::tasks::Task;
+
+/// Of one task by one start in a sol: two as routine, two in an inquiry, and four if it is in doubt.
+const MOST_CHECKS: u32 = 8;
 
 #[derive(Default)]
 pub struct BlameCheck {
@@ -13,7 +18,13 @@ pub struct BlameCheck {
     pub spoilt: BTreeSet<NodeId>,
     /// When each node was first found faulty.
     pub blamed: BTreeMap<NodeId, Millis>,
+    pub steady: BTreeSet<String>,
+    /// Of each node with slots.
+    pub processors: BTreeMap<NodeId, u32>,
+    pub retired: BTreeSet<NodeId>,
     pub varying: BTreeSet<String>,
+    /// How often each node's present start has checked a task, and since when.
+    checks: BTreeMap<NodeId, FxHashMap<Task, (u32, Millis)>>,
 }
 
 impl BlameCheck {
@@ -23,6 +34,45 @@ impl BlameCheck {
             findings.broke(Promise::RightAnswer, |fleet| {
                 format!("found {} faulty, which is sound", names(fleet, &[node]))
             });
+        }
+    }
+
+    pub fn call_varying(&mut self, kind: String, findings: &mut Findings) {
+        let has_like = |(node, processor)| {
+            let mut others = self.processors.iter().filter(|it| !self.retired.contains(it.0));
+            others.any(|(other, theirs)| other != node && theirs == processor)
+        };
+        // No check tells a kind that varies from two faults, or from one if a node has no like.
+        let may_seem_to = self.spoilt.len() > usize::from(self.processors.iter().all(has_like));
+        if self.steady.contains(kind.split('@').next().unwrap_or_default()) && !may_seem_to {
+            findings.broke(Promise::RightAnswer, |_| {
+                format!("found that {kind} varies, which is steady")
+            });
+        }
+        self.varying.insert(kind);
+    }
+
+    pub fn started(&mut self, node: NodeId) {
+        self.checks.remove(&node);
+    }
+
+    pub fn checked(
+        &mut self,
+        at: Millis,
+        node: NodeId,
+        task: Task,
+        name: &str,
+        findings: &mut Findings,
+    ) {
+        // To earn trust back, a node may go through the same results every hour.
+        let span = if self.blamed.contains_key(&node) { HOUR } else { SOL };
+        let (count, since) = self.checks.entry(node).or_default().entry(task).or_insert((0, at));
+        if *since + span <= at {
+            (*count, *since) = (0, at);
+        }
+        *count += 1;
+        if *count == MOST_CHECKS + 1 {
+            findings.broke(Promise::RightAnswer, |_| format!("checks {name} again and again"));
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct LeaseCheck {
     grants: Vec<Grant>,
     /// Each task's places in `grants`.
     tasks: PerTask<SmallVec<[u32; 4]>>,
+    /// The last lease that each start added as the task's holder.
+    renewals: FxHashMap<(Task, StartId), Lease>,
     pub totals: Leases,
 }
 
@@ -47,6 +49,7 @@ impl LeaseCheck {
             clocks: FxHashMap::default(),
             grants: Vec::new(),
             tasks: PerTask::new(tasks),
+            renewals: FxHashMap::default(),
             totals: Leases::default(),
         }
     }
@@ -76,8 +79,7 @@ impl LeaseCheck {
         tasks: &Tasks,
         findings: &mut Findings,
     ) {
-        // The notice waited for the disk, or through a pause. What counts is when it was decided.
-        let at = self.clocks.get(&grant.lease.clock).map_or(at, |c| c.when(grant.written).min(at));
+        let at = self.decided(at, grant.lease.clock, grant.written);
         let count = grant.tasks.len() as u64;
         if grant.epoch == 0 {
             self.totals.minted += count;
@@ -92,6 +94,34 @@ impl LeaseCheck {
         self.grants.push(grant);
     }
 
+    /// A notice waits for the disk, or through a pause. What counts is when it was decided.
+    pub fn decided(&self, at: Millis, clock: StartId, written: Millis) -> Millis {
+        self.clocks.get(&clock).map_or(at, |it| it.when(written).min(at))
+    }
+
+    pub fn renew(&mut self, task: Task, lease: Lease) {
+        self.totals.renewed += 1;
+        self.renewals.insert((task, lease.clock), lease);
+    }
+
+    /// Every lease that a claimant had heard of must have ended, also those that holders added.
+    pub fn check_heard(
+        &self,
+        at: Millis,
+        first: Task,
+        heard: &[Lease],
+        tasks: &Tasks,
+        findings: &mut Findings,
+    ) {
+        let early = heard.iter().map(|&lease| self.left(at, lease)).max().unwrap_or(0);
+        if early > self.slack {
+            findings.broke(Promise::Lease, |_| {
+                let (name, early) = (tasks.name(first), early as f64 / 1e3);
+                format!("claimed {name} {early} s before the end of a lease that it had heard of")
+            });
+        }
+    }
+
     /// Rival claims leave several leases in an epoch, and a claimant may know of just one. So one
     /// of them must have ended, and so must every earlier lease that this start wrote itself.
     fn check_claim(&mut self, at: Millis, claim: &Grant, tasks: &Tasks, findings: &mut Findings) {
@@ -100,9 +130,10 @@ impl LeaseCheck {
             let task = Task { plan: claim.plan, index };
             let earlier = self.grants_of(task).filter(|grant| grant.epoch < claim.epoch);
             let replaced = earlier.clone().filter(|grant| grant.epoch + 1 == claim.epoch);
-            let own = earlier.filter(|grant| grant.lease.clock == claim.lease.clock);
-            let left = |grant: &Grant| self.left(at, grant.lease);
-            match replaced.map(left).min() {
+            let own = earlier.map(|it| it.lease).filter(|it| it.clock == claim.lease.clock);
+            let own = own.chain(self.renewals.get(&(task, claim.lease.clock)).copied());
+            let left = |lease| self.left(at, lease);
+            match replaced.map(|it| left(it.lease)).min() {
                 Some(least) => {
                     worst = worst.max(Some((own.map(left).fold(least, u64::max), index)))
                 }

@@ -65,11 +65,11 @@ impl Auditor {
     }
 
     pub(crate) fn check_repeated_puts(&mut self) {
-        for put in std::mem::take(&mut self.renewed).puts {
+        for put in &self.renewed.puts {
             let Some((at, deleter)) = put.let_down else { continue };
             let since = put.answered.saturating_sub(self.slack);
             let is_hit = |&(node, then): &(NodeId, Millis)| node == put.node && then >= since;
-            if self.copies_of(&put).all(|it| it.first_stored < since)
+            if self.copies_of(put).all(|it| it.first_stored < since)
                 && !self.disk_losses.iter().chain(&self.rots).any(is_hit)
             {
                 self.findings.broke(Promise::Saved, |fleet| {

@@ -50,11 +50,16 @@ pub fn scenario_of(Setting { blocks, nodes, task }: &Setting) -> Scenario {
 }
 
 pub fn audit_of(setting: &Setting, entries: impl IntoIterator<Item = Entry>) -> Report {
+    auditor_after(setting, entries).finish(Totals::default())
+}
+
+pub fn auditor_after(setting: &Setting, entries: impl IntoIterator<Item = Entry>) -> Auditor {
     let scenario = scenario_of(setting);
     let answer = Box::new(|Question { name, inputs, .. }: Question<'_>| {
         Some(Hash::of(format!("{name}{}", "+".repeat(inputs.len())).as_bytes()))
     });
-    let mut auditor = Auditor::new(&scenario, answer, 0);
+    let mut auditor =
+        Auditor::new(&scenario, answer, 0).with_steady_kinds(vec!["work".into()], |_| 0);
     for node in 0..3 {
         auditor.observe(0, NodeId(node), Evidence::Started(start(node)));
     }
@@ -62,7 +67,7 @@ pub fn audit_of(setting: &Setting, entries: impl IntoIterator<Item = Entry>) -> 
     for (at, node, evidence) in entries {
         auditor.observe(at, NodeId(node), evidence);
     }
-    auditor.finish(Totals::default())
+    auditor
 }
 
 pub fn start(node: u16) -> StartId {

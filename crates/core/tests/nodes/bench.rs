@@ -64,6 +64,8 @@ pub struct Bench {
     /// For the nodes that start from now on.
     pub limits: SizeLimits,
     starts: u8,
+    /// How often each node has checked each task.
+    checks: BTreeMap<(usize, TaskId), u32>,
 }
 
 fn id(index: usize) -> NodeId {
@@ -118,6 +120,7 @@ impl Bench {
             // A test reaches a repeat that has yet to be made in three sols.
             limits: SizeLimits { repeats_ahead: 48 * HOUR, ..SizeLimits::REAL },
             starts: 0,
+            checks: BTreeMap::new(),
         };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();
         for index in 0..NODES {
@@ -295,6 +298,9 @@ impl Bench {
         let blob = Blob { hash, size: 1000, tree: false };
         let finished = Event::Finished { job: job.id, output: Staged(0), blob, unsure };
         if job.is_check() {
+            let checked = self.checks.entry((index, job.task)).or_default();
+            *checked += 1;
+            assert!(*checked <= 8, "{} is checked again and again", job.name);
             self.handle(index, finished);
             return true;
         }

@@ -112,6 +112,9 @@ impl Case {
                 _ => {}
             }
         }
+        // The loss of a disk excuses some of what came before it.
+        world.review();
+        check_clean(&world)?;
         double_loss::strike(&mut world, &self.group)?;
         audited(world)
     }
@@ -184,9 +187,14 @@ fn run_safely(world: &mut Simulation, until: Millis) -> Result<(), Failure> {
     while world.step(until)? {
         world.events_left =
             world.events_left.checked_sub(1).ok_or(Failure::Restless(world.now()))?;
-        if !world.audit().violations().is_empty() {
-            return Err(Failure::Violations(world.audit().violations().to_vec()));
-        }
+        check_clean(world)?;
     }
     Ok(())
+}
+
+fn check_clean(world: &Simulation) -> Result<(), Failure> {
+    match world.audit().violations() {
+        [] => Ok(()),
+        found => Err(Failure::Violations(found.to_vec())),
+    }
 }

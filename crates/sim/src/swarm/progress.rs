@@ -228,7 +228,8 @@ impl Group<'_> {
             return stuck("has its inputs, but no saved result");
         }
         // A flagged input excuses no second run that a member could still give.
-        let has_spare_host = hosts.iter().any(|host| !runners.contains(host));
+        let finishers = audit.finishers(&name);
+        let has_spare_host = hosts.iter().any(|host| !finishers.contains(host));
         let waits = |node: &NodeId| {
             self.nodes.contains(node)
                 && !audit.was_delivered(&name, *node)
@@ -282,7 +283,7 @@ impl Group<'_> {
                 .iter()
                 .any(|(other, theirs, _)| other.start.node != run.start.node && theirs == hash)
         };
-        let has_yet_to_run = |host: &NodeId| !audit.runners(name).contains(host);
+        let has_yet_to_run = |host: &NodeId| !audit.finishers(name).contains(host);
         hosts.len() >= 2
             || results.iter().any(have_agreed)
             || !results.is_empty() && hosts.iter().any(has_yet_to_run)

@@ -284,6 +284,12 @@ impl World {
             if self.node(id).is_some() {
                 self.kill_jobs(id);
             }
+        }
+        self.show_open_items();
+    }
+
+    pub fn show_open_items(&mut self) {
+        for id in self.setting.clone().scenario.fleet.ids() {
             let open = self.hosts[id].disk.records().filter_map(|record| match record {
                 Record::OpenItem { item, .. } => Some(item.blob.hash),
                 _ => None,

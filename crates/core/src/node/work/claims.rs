@@ -138,6 +138,8 @@ impl WorkMut<'_> {
         self.cx.ledger.apply(plan, tasks, |tasks, cell| {
             let fact = clocks.claim(cell, lease, now)?;
             guards::assert_may_claim(cell, &fact, clocks, now);
+            let (first, leases) = (TaskId { plan, index: tasks.start }, cell.leases.to_vec());
+            claimed.push(Notice::Outwaited { first, leases, clock: lease.clock, now });
             claimed.push(Notice::Leased { plan, tasks, epoch: fact.epoch(), holder, lease, now });
             Some(fact)
         });

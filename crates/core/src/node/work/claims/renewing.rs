@@ -4,6 +4,7 @@
 //! adds one of its own, which binds whoever hears of it. A holder that is lost, or whose run has met its
 //! time limit, adds no more.
 
+use crate::io::Notice;
 use crate::ledger::clocks::CLAIM_MARGIN;
 use crate::ledger::task::TaskCell;
 use crate::node::access::WorkMut;
@@ -21,8 +22,10 @@ impl WorkMut<'_> {
             let mut wait = left.max(patience);
             if wait == 0 {
                 wait = runtime + ran + CLAIM_MARGIN;
-                let leases = [self.cx.clocks.lease(wait, now)].into();
-                self.cx.ledger.add_to_task(task, TaskCell { leases, ..TaskCell::default() });
+                let lease = self.cx.clocks.lease(wait, now);
+                let fact = TaskCell { leases: [lease].into(), ..TaskCell::default() };
+                self.cx.ledger.add_to_task(task, fact);
+                self.cx.notice(Notice::Renewed { task, lease });
                 self.cx.push_soon();
             }
             self.cx.wake_at(now + wait);
