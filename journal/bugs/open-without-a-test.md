@@ -12,9 +12,15 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
 - **[An old file that is copied into a killed node's `bytes/`](../decisions/what-a-small-item-wears.md#options)** within 2 s of its last commit is not noticed by the start, if it is less than a block behind. A read, the scrub and `fsck` find it.
+- **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit, or two stuck rovers with one accuser, gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
+- **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
+- **`is_the_systems` in the daemon's `vouches.rs` goes by a path's text,** so `/usr/bin/../../tmp/x` vouches for itself.
 
 These are costs and gaps in the checks:
 
+- [A rover that stows](../runs/costs-at-real-size.md) pays five times the processor time of 0.6.0 for its puts, and drains more slowly. A fleet also takes longer to fill with 2 million datasets. Neither was profiled.
+- An inquiry into a node can cost a small fleet 20 to 45% of its slot time.
+- No test shows that the random swarm catches a double vote. A written case does.
 - The swarm plays the core, and so exercises nothing that only the daemon or the store does: kept inputs, the hash of a program after each run, spare stores, and the opening of a device's files.
 - Swarm seeds 2040000003, 2040000049, 2040000065 and 2040000066 pass, in 52, 130, 197 and 16 CPU seconds of a release build. The first has 1,387 crashes, and a quarter of its time goes into starts. Its trace shows no loop. The others were not traced.
 - In swarm seeds 2040000003 and 2040000035 most nodes spoil runs at once, and a steady kind is then said to vary. No check can tell those apart, so the audit judges that word only while one node at most has had a fault.
