@@ -94,6 +94,13 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "hours of work are repeated")]
+    fn a_shorter_cut_repeats_next_to_nothing_in_another_basin() {
+        let case = DeadRover { seed: 14, ..silent_rover(SOL, Fate::CutOff(8 * HOUR)) };
+        assert!(case.play("escrow").unwrap().wasted_hours < 0.1, "hours of work are repeated");
+    }
+
+    #[test]
     #[should_panic(expected = "some are late")]
     fn a_dead_rovers_tasks_are_on_time_in_a_small_basin_with_a_deadline_of_6_hours() {
         for seed in 101..=124 {

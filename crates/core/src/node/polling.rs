@@ -71,8 +71,6 @@ impl Node {
         if self.storage.thirds_mut().take_news() {
             let told = self.cx.ledger.profile(self.cx.me).map(|it| &it.value.figures);
             is_outdated |= told.is_some_and(|it| it.get(Figure::BareBytes) == Some(0));
-            self.cx.pace.status_wanted = true;
-            self.transport_mut().send_status();
         }
         if is_outdated {
             self.transport_mut().publish_profile(true);
