@@ -491,6 +491,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A second revision left another plan's task stuck](bugs/second-revision-strands-follower.md)
 - [A second run repeated an event](bugs/second-run-repeats-delivered-event.md)
 - [A selection of revised results withdraws the ones that they replaced](bugs/selection-withdraws-replaced-result.md)
+- [A short cut repeats work](bugs/a-short-cut-repeats-work.md)
 - [A short gather passed for whole if it was released before its verdict](bugs/short-gather-released-before-its-verdict.md)
 - [A shutdown that signals every process deleted the checkpoint](bugs/shutdown-deletes-checkpoint.md)
 - [A shutdown while an output is being stored loses the run and its checkpoint](bugs/shutdown-at-end-loses-all-progress.md)
