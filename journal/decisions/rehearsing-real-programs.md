@@ -86,3 +86,8 @@ The tests played for a fixed 15 s, and a slow machine could have failed them. `S
 - The audit leaves out editions. A fault in making one would pass, and only the count of unchecked results shows the gap.
 - A hang is not looked for in a gather that lacks an input, or in a task whose inputs were never accepted.
 - The faults that spoil results act only on stand-ins.
+
+## The first try at full size
+
+`bench.own_sol` of 5960aaea, seed 1, was begun on 32 cores that were also building and testing, at a load of up to 200. It had 58,049 tasks accepted after 13 mission hours, where stand-ins on an idle host have over 100,000.
+It was stopped at 24 hours, and gives no figure. The run needs the machine to itself.

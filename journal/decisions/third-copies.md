@@ -61,7 +61,7 @@ But `status` said "All data at rest has a third copy" when that was false:
 
 | When | Cause | Now |
 | --- | --- | --- |
-| For two minutes after a put, with the third lander down. Up to three hours on a node that does not meet the keeper | The count waited for a review, and then for the next load or profile. | A pack counts as it comes to rest. A count that leaves zero is told at once. A profile that is not zero is left alone, so this adds at most one for each usual one. |
+| For two minutes after a put, with the third lander down. Up to three hours on a node that does not meet the keeper | The count waited for a review, and then for the next load or profile. | A pack counts as it comes to rest. A count that leaves zero is told at once. A profile that is not zero is left alone, so this adds at most one for each usual one. The [extra status was taken out again](../bugs/a-short-cut-repeats-work.md), so a neighbour can lag by up to a minute. |
 | With two of three landers retired, or both keepers overdue, or a relay or rover as a keeper | A station counts only what it shares with another, and an overdue one's word is left out. | The asking node counts all other packs from the ledger, as *unsettled*. That costs no message. |
 
 Swarm seed 3002000003 left a pack on a lander and a relay that met no other lander. The lander now asks another to keep it if the relay is off the way to an archive, and does not stow it before.
