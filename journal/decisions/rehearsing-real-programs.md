@@ -91,3 +91,8 @@ The tests played for a fixed 15 s, and a slow machine could have failed them. `S
 
 `bench.own_sol` of 5960aaea, seed 1, was begun on 32 cores that were also building and testing, at a load of up to 200. It had 58,049 tasks accepted after 13 mission hours, where stand-ins on an idle host have over 100,000.
 It was stopped at 24 hours, and gives no figure. The run needs the machine to itself.
+
+The second try was of 14a2161a, seed 1, at 200 times the speed, alone on [the shared host](../runs/where-the-time-goes.md#late-agreements-on-a-shared-host).
+It had 183,503 of 200,010 tasks on time, which is 99.0% of the ceiling. The audit ran all 183,518 accepted tasks again, and found no wrong answer.
+**The audit failed, with 13 late agreements** and nothing else. They were not traced, and the host held the emulator up for 21 real seconds.
+6,124 of 203,365 runs outlasted their runtime, so the report asks for `--time-scale 88`. The comparison with runs by hand was stopped unfinished.
