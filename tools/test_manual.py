@@ -149,6 +149,8 @@ class Manual(unittest.TestCase):
         printed = follow("quickstart.md", "planning.md", "tasks.md")
         for expected in [
             "\n4\n15\n31\n",
+            "submitted ahead as plan",
+            "12 of daily, which repeats every 1 sol",
             "did not find that sought is above 2",
             "is an edition with",
             *survey_without_a_fleet(),
