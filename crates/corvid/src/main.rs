@@ -9,6 +9,8 @@ mod commands;
 mod exit;
 mod interrupt;
 mod planner;
+#[cfg(all(test, feature = "tools"))]
+mod references;
 
 use std::process::ExitCode;
 

@@ -47,7 +47,7 @@ mod transfer;
 pub mod vouches;
 mod writer;
 
-pub use api::PlanPreview;
+pub use api::{PlanPreview, openapi};
 pub use counters::{Counter, Counters};
 pub use error::Error;
 pub use handle::{Handle, StageError, Stopped};

@@ -27,6 +27,9 @@ use crate::planner::patience::Patience;
 use crate::planner::{self, Connection, Freshness};
 
 /// Read a dataset, all under a prefix or all of a plan's results, fetching from other nodes if need be
+///
+/// It checks the hash. A file appears whole or not at all, and is on the disk when `get` returns. It
+/// never replaces a folder. On standard output, trust the bytes only if it exits 0.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid get hazard/sol-3/rover-7/0 -o hazard.png
@@ -53,13 +56,13 @@ pub struct Args {
     /// With a name: this node's run, though it has yet to be confirmed, or compared with the accepted one
     #[arg(long)]
     provisional: bool,
-    /// Read the full result if there is one, or else its fullest edition, and say what that lacks
+    /// Read the full result if there is one, or else its fullest edition, and say what that lacks. It waits until --timeout for a better one that is on its way
     #[arg(long, conflicts_with_all = ["plan", "prefix", "hash"])]
     best: bool,
     /// Read what revisions have put in place of the result, or of the plan's, under the plain names
     #[arg(long)]
     latest: bool,
-    /// With --plan: go on writing results as they are accepted, until no more can come
+    /// With --plan: go on writing results as they are accepted, until all are there, or with exit code 1 until the rest cannot come
     #[arg(long, requires = "plan", conflicts_with_all = ["name", "provisional"])]
     follow: bool,
     /// Choose one side of a flagged name, by its hash or the start of it

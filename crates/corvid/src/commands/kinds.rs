@@ -7,6 +7,9 @@ use crate::planner::{Connection, Freshness};
 const MOST_NAMED: usize = 4;
 
 /// Show which nodes have each version of each kind's program
+///
+/// It lists the versions in this node's fleet file, and the last word of each node that may run them.
+/// Ask a lander, since a rover may hear only of the nodes around it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid kinds

@@ -8,7 +8,8 @@ use crate::planner::{self, Connection, Freshness, download};
 
 /// Show how a task's runs failed: each exit status, and the end of each log
 ///
-/// If none did, or for a plan, it shows what one good run of each kind has logged.
+/// If none did, or for a plan, it shows what one good run of each kind has logged. Once a task is
+/// accepted, `corvid ls .log/` lists the logs of its failed runs.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid tasks sol-3 --state failed

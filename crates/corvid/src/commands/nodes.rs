@@ -8,6 +8,9 @@ use crate::planner::output::Table;
 use crate::planner::{Connection, Freshness};
 
 /// Show when each node was last heard, with its queue, disk and runway
+///
+/// Neighbours report these every two minutes, and other nodes every three hours. The use of a disk
+/// includes records. It also names the programs that a node with slots lacks.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid nodes

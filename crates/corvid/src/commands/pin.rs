@@ -9,6 +9,9 @@ use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::planner::{self, Connection};
 
 /// Ask nodes to fetch datasets and keep a copy
+///
+/// It warns if a release matches a name. A node can have 100,000 pins. The order is given node by node,
+/// in parts of 10,000 names: if a later part is refused, it exits 1 and says how far the order holds.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid pin maps/basin-dem

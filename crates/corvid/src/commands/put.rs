@@ -37,13 +37,13 @@ pub struct Args {
     name: String,
     /// A file, a folder, or - for standard input
     path: PathBuf,
-    /// Store each file in the folder as its own dataset, named NAME/its/path
+    /// Store each file in the folder as its own dataset, named NAME/its/path. Exits 3 if it left out one that is unfinished
     #[arg(long)]
     each: bool,
     /// Keep running, and store each further file once it is finished
     #[arg(long, requires = "each", conflicts_with = "wait")]
     follow: bool,
-    /// Name the files NAME/0.EXT, NAME/1.EXT and so on, and keep their own names in this file
+    /// Name the files NAME/0.EXT, NAME/1.EXT and so on, and keep their own names in this file for later runs. Files that differ only in their extension share a number
     #[arg(long, requires = "each", value_name = "LIST")]
     number: Option<PathBuf>,
     /// From 0 to 9. Urgent data travels first [default: 5, or what a repeat has]

@@ -24,6 +24,9 @@ const PLANS_SEARCHED: usize = 10;
 const SEARCH_TIME: Duration = Duration::from_secs(3);
 
 /// Show how far one plan, or every plan, has come
+///
+/// It counts the tasks in each state, and those accepted late. It shows a plan's homes, witnesses,
+/// holders and outlook, and the runtimes and output sizes of up to 256 accepted results on this node.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid status

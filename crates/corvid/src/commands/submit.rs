@@ -9,7 +9,8 @@ use crate::planner::{self, Connection};
 
 /// Hand a plan to a node
 ///
-/// It returns once the plan is fsynced there. Submitting the same plan again changes nothing.
+/// It returns once the plan is fsynced there. Submitting the same plan again changes no task, and on
+/// another node it makes that node a home too.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid submit sol-3.toml

@@ -24,7 +24,7 @@ pub struct Args {
     /// Only tasks whose result this node alone made
     #[arg(long, value_name = "NODE")]
     ran_on: Option<String>,
-    /// Only waiting tasks that depend on a failed or cancelled one
+    /// Only waiting tasks that depend on a failed or cancelled one, or on a lost input
     #[arg(long)]
     stuck: bool,
     #[command(flatten)]

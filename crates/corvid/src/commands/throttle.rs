@@ -6,7 +6,8 @@ use crate::planner::{self, Connection};
 
 /// Run fewer tasks at a time for a while, as when power is low
 ///
-/// As a throttle begins, it replaces the one before.
+/// It holds over restarts. As a throttle begins, it replaces the one before. `--for 0s` ends it and any
+/// later ones. A node keeps its last 100.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid throttle 0 --for 6h

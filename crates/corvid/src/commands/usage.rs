@@ -6,7 +6,7 @@ use crate::planner::{Connection, Freshness};
 
 const MOST_NAMED: usize = 5;
 
-/// Add up the datasets on a node, by folder
+/// Add up the datasets on a node, by folder, and tell how much is reclaimable
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid usage

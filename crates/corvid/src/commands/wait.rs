@@ -20,6 +20,7 @@ const ARRIVAL: Duration = Duration::from_secs(20);
 /// only tasks left are failed, disputed or cancelled, or depend on one that is, or have lost their
 /// witnesses. It goes on while a task is only failing. It also exits 1 if the plan is finished, but
 /// sealed names or the files of a folder lie outside its ranges, and no other plan reads them.
+/// Without --timeout, it waits for ever for raw data that never appears.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid wait sol-3 && corvid get --plan sol-3 -o results/

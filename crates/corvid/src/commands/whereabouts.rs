@@ -5,7 +5,7 @@ use crate::planner::{self, Connection, Freshness, output};
 
 const ABSENT: &str = "not on this node";
 
-/// Show which nodes keep a dataset
+/// Show which nodes keep a dataset, or the retired node that it was lost with
 ///
 /// There is a row for each pack that has it. For a dataset that this node has no copy of, it shows
 /// what the plans tell, and exits 3.

@@ -88,16 +88,12 @@ fn no_call_answers_without_the_credential() {
 }
 
 #[test]
-fn the_openapi_document_is_whole_and_the_manual_lists_its_calls() {
+fn the_openapi_document_is_whole() {
     let text = Basin::of(1).openapi();
     let document: Value = serde_json::from_str(&text).unwrap();
     for reference in text.split("\"$ref\":\"#").skip(1) {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");
-    }
-    let manual = include_str!("../../../../docs/api.md");
-    for call in calls(&text) {
-        assert!(manual.contains(&format!("`{call}`")), "docs/api.md lacks {call}");
     }
 }
 

@@ -167,7 +167,7 @@ pub async fn contacts(State(api): State<Api>, Query(_): Query<ViewQuery>) -> Ans
     .await
 }
 
-/// Tell when this node was in contact with each other node since it started
+/// Tell when this node was in contact with each other node since it started, for the last 4,096 contacts
 #[utoipa::path(get, path = "/v1/timeline", params(ViewQuery), responses((status = 200, body = View<Timeline>)))]
 pub async fn timeline(State(api): State<Api>, Query(_): Query<ViewQuery>) -> Answer<Timeline> {
     api.view(true, |node| {

@@ -87,6 +87,8 @@ fn sample(plan: &PlanState, at: Millis) -> Sample {
 }
 
 /// Tell how a plan has progressed since this node started, and when its tasks are due
+///
+/// An old plan that has been filed away has no samples.
 #[utoipa::path(get, path = "/v1/history", params(PlanQuery), responses((status = 200, body = View<History>)))]
 pub async fn history(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<History> {
     let histories = api.histories.clone();

@@ -18,6 +18,10 @@ use super::{Api, view};
 const ENDED_PLANS: usize = 20;
 
 /// Read Prometheus metrics
+///
+/// They cover tasks by plan and state, unsaved and lost data, third copies, room and runways, last
+/// contacts (`+Inf` for none), faulty nodes, traffic, commits and runs. Of the plans that have ended,
+/// all but the newest 20 are summed as `plan="earlier"`.
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     // The query for the plans comes later and waits for the disk, so one commit serves both.

@@ -209,7 +209,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(metrics::metrics))
 }
 
-fn openapi() -> utoipa::openapi::OpenApi {
+pub fn openapi() -> utoipa::openapi::OpenApi {
     let mut document = calls().into_openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("credential", bearer);

@@ -29,7 +29,8 @@ use crate::{Put, StageError};
 
 /// Store one dataset of any size
 ///
-/// Answers once it is fsynced on this node. A body that is cut short stores nothing.
+/// Answers once it is fsynced on this node. A body that is cut short stores nothing. With
+/// `Content-Length` or the header `corvid-least-size`, what cannot fit is refused at once.
 #[utoipa::path(
     put, path = "/v1/data",
     params(
@@ -203,7 +204,8 @@ pub async fn flush(State(api): State<Api>) -> Result<Json<Done>> {
 
 /// Ask other nodes for datasets
 ///
-/// Answers at once. The request stands for a day, or with a priority for a week.
+/// Answers at once. The request stands for a day, over restarts too, or with a priority for a week. One
+/// priority takes up to 4,096 names.
 #[utoipa::path(post, path = "/v1/data/fetch", request_body = Names, responses((status = 200, body = Done)))]
 pub async fn fetch(
     State(api): State<Api>,
