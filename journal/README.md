@@ -33,6 +33,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A retirement is not a loss](decisions/a-retirement-is-not-a-loss.md)
 - [A rover stows](decisions/a-rover-stows.md)
 - [A seal waits for evidence](decisions/seals-wait-for-evidence.md)
+- [A short manual](decisions/a-short-manual.md)
 - [A stand-in for `/tmp`](decisions/a-stand-in-for-tmp.md)
 - [A team's runway](decisions/a-teams-runway.md)
 - [A time on every dataset](decisions/a-time-on-every-dataset.md)
