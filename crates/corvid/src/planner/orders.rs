@@ -8,7 +8,7 @@ use crate::exit::Outcome;
 
 #[derive(clap::Args)]
 pub struct Tasks {
-    /// The plan's name or id. Of a standing plan: NAME-3, NAME-3..5, NAME-3.. or, from now on, NAME
+    /// The plan's name or id. Only cancel, retry and amend take several repeats: NAME-3..5, NAME-3.. or, from now on, NAME
     pub plan: String,
     /// Only these tasks; a range such as {0..9} stands for several [default: all]
     #[arg(value_name = "TASK")]
