@@ -133,6 +133,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The outlook](decisions/outlook.md)
 - [The paths that a task is given](decisions/the-outputs-name.md)
 - [The real API in the simulator](decisions/the-api-in-the-simulator.md)
+- [The references for commands and calls are generated](decisions/generated-references.md)
 - [The simulator and the swarm](decisions/swarm.md)
 - [The state machine is four crates](decisions/four-crates.md)
 - [The status of a revised plan](decisions/status-of-a-revised-plan.md)
