@@ -5,7 +5,6 @@ device, so the devices' counts include the journal and nothing else. It needs ro
 """
 
 import argparse
-import itertools
 import random
 import re
 import subprocess
@@ -16,6 +15,8 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from http.client import HTTPConnection
 from pathlib import Path
+
+from ports import move_to_free_ports
 
 FLEET = """name = "trio"
 max_drift_ppm = 200
@@ -112,14 +113,7 @@ def run(*words: str | Path) -> str:
 def measure(args: argparse.Namespace, root: Path, stack: ExitStack) -> None:
     (root / "fleet.toml").write_text(FLEET)
     run(args.corvid, "init", root / "fleet.toml", "--dir", root / "fleet")
-    ports, moved = itertools.count(args.port), dict[str, str]()
-    for name in NAMES:
-        settings = root / "fleet/nodes" / name / "node.toml"
-        for address in re.findall(r"127\.0\.0\.1:\d+", settings.read_text()):
-            moved.setdefault(address, f"127.0.0.1:{next(ports)}")
-        settings.write_text(
-            re.sub(r"127\.0\.0\.1:\d+", lambda it: moved[it[0]], settings.read_text())
-        )
+    move_to_free_ports(root / "fleet", stack)
     rover, *landers = nodes = [
         Node(args.corvid, root / "fleet/nodes" / it, 8 << 30, stack) for it in NAMES
     ]
@@ -154,9 +148,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("corvid", type=lambda it: Path(it).resolve())
     parser.add_argument("case", choices=CASES)
-    parser.add_argument(
-        "--port", type=int, default=25000, help="the first of those that the nodes take"
-    )
     with tempfile.TemporaryDirectory() as root, ExitStack() as stack:
         measure(parser.parse_args(), Path(root), stack)
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Plays a brief cut of bench/own_sol. CORVID names the program."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -20,6 +21,8 @@ class OwnSol(unittest.TestCase):
         with tempfile.TemporaryDirectory() as scratch:
             folder = Path(scratch) / "sol"
             command = [sys.executable, "-B", "-m", "bench.own_sol", folder, *BRIEF]
+            subprocess.run([*command, "--prepare"], cwd=ROOT, check=True)
+            self.assertFalse((folder / "fleet").exists())
             run = subprocess.run(
                 command, cwd=ROOT, capture_output=True, text=True, check=False
             )
@@ -27,13 +30,16 @@ class OwnSol(unittest.TestCase):
             results = folder / "results"
             kinds = sorted(it.name for it in results.iterdir())
             self.assertEqual(kinds, ["class", "hazard", "mesh"], run.stdout)
+            outcome = json.loads((folder / "outcome.json").read_text())
+            self.assertEqual(outcome["by_hand"]["equal"], outcome["accepted"])
 
             sys.path.append(str(ROOT))
             from bench.own_sol.by_hand import differences
 
             one, other = sorted(results.glob("hazard/*/*/*"))[:2]
             shutil.copy(other, one)
-            _, wrong = differences(folder / "survey/basin-0-sol-0.toml", results)
+            hashes = json.loads((folder / "by-hand.json").read_text())["hashes"]
+            _, wrong = differences(hashes, results)
             self.assertEqual(wrong, [str(one.relative_to(results))])
 
 

@@ -1,18 +1,26 @@
 """Every measurement by name, and how it is taken."""
 
+import csv
+import hashlib
 import json
 import re
+import shutil
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from statistics import median
 
-from .rows import Json
+from . import scenarios
+from .rows import BEFORE, Failed, Json
 
 ROOT = Path(__file__).resolve().parents[2]
+# Each takes an empty folder to work in.
+Measurements = dict[str, Callable[[Path], Json]]
 
 REGIMES = {
     "reference": "An ordinary sol",
@@ -39,14 +47,27 @@ SIZES = {
 TINY = "--rovers 10 --groups 20 --grain 1 --sols 1"
 # The first's linear program is too large to solve in minutes. The second's is untried.
 WITHOUT_ROOFLINE = ("dense", "drives")
-# The previous release refuses these keys of a fleet file.
-NEW_KEYS = re.compile(r"^(basin|team|awake) = .*\n", re.MULTILINE)
+NEW_REGIMES = ("drives",)
+# Whether the tasks are scripts, and further options of `gen`.
+VARIANTS = {"stand-ins": (False, ""), "unsure": (True, "--unsure all")}
 POLICIES = ["ladder", "central", "local", "flood"]
-POLICY_REGIMES = ["reference", "tactical"]
+COMPARED_REGIMES = ["reference", "tactical"]
 LARGE = {
     "1000-nodes": "--rovers 952 --sols 1",
     "30-sols": "--sols 30 --archives 2 --release-after 10",
     "year": "--regime year",
+}
+BAD_ROVERS = {
+    "3": ("wrong-results", 0.03),
+    "20": ("wrong-results", 0.2),
+    "100": ("wrong-results", 1.0),
+    "stuck": ("stuck-bit", 0.2),
+}
+TWO_LANDERS = "--rovers 20 --groups 10 --grain 20 --sols 8 --destroy 0"
+COSTS = {
+    "runs": ["run_costs.py"],
+    "trickle": ["byte_costs.py", "trickle"],
+    "bulk": ["byte_costs.py", "bulk"],
 }
 REJOIN_RATES = {"lots": "250 kbit/s", "stragglers": "250 kbit/s", "random": "2 Mbit/s"}
 DRILLS = ["dead-rover", "storm"]
@@ -54,6 +75,7 @@ SPEED_PARTS = [
     "results",
     "bare",
     "dask",
+    "hq",
     "items",
     "dtn7",
     "rows",
@@ -61,13 +83,7 @@ SPEED_PARTS = [
     "heavy",
     "datagrams",
 ]
-SWARM_SEEDS = 1000
-# Seeds from here on draw every command, small limits and full landers.
-FIRST_WIDE_SEED = 2_000_000_000
-
-
-class Failed(Exception):
-    """A command gave no figures."""
+SWARM_PIECE = 250
 
 
 def call(
@@ -79,16 +95,29 @@ def call(
     )
     if done.returncode not in allowed:
         raise Failed(f"exit {done.returncode}: {done.stderr.strip()[-300:]}")
-    return {"exit": done.returncode, "text": done.stdout}
+    return {"exit": done.returncode, "text": done.stdout, "errors": done.stderr}
 
 
 def report_of(work: Path, *words: str | int | Path) -> Json:
     """A broken promise exits 1. Its report is kept, so that the page shows it."""
     path = work / "report.json"
-    call(*words, "--report", path, allowed=(0, 1))
+    done = call(*words, "--report", path, allowed=(0, 1))
+    if not path.exists():
+        raise Failed(f"no report: {done['errors'].strip()[-300:]}")
     report: Json = json.loads(path.read_text())
     report.pop("late_by_block", None)
     return report
+
+
+def urgent_maps(journeys: Path) -> Json:
+    """What became of the drives' hazard maps. An empty cause stands for on time."""
+    with open(journeys) as file:
+        runs = (row for row in csv.DictReader(file) if row["priority"] == "9")
+        maps = {row["task"]: row for row in runs if row["task"].endswith("/hazard")}
+    timely = [row for row in maps.values() if not row["late"]]
+    waits = [int(row["accepted_s"]) - int(row["ready_s"]) for row in timely]
+    causes = Counter(row["late"] or "on_time" for row in maps.values())
+    return {"causes": causes, "wait_s": median(waits or [0])}
 
 
 @dataclass(frozen=True)
@@ -98,57 +127,90 @@ class Bench:
     corvid: Path
     before: Path | None
     drills: Path
+    own: Path | None
+    bounds: Path
     seeds: list[int]
+    swarm_seeds: list[range]
     time_scale: int
     threads: int
     small: bool
+    scripts: bool = True
 
-    def catalogue(self) -> dict[str, Callable[[Path], Json]]:
-        """Each measurement takes an empty folder to work in."""
-        found: dict[str, Callable[[Path], Json]] = {}
+    def catalogue(self) -> Measurements:
+        found = self.comparable()
+        if self.before:
+            # The release's `gen` writes the same sols, but only with stand-ins.
+            old = replace(self, corvid=self.before, scripts=False).comparable()
+            found |= {
+                BEFORE + name: take
+                for name, take in old.items()
+                if name.split("/")[1] not in NEW_REGIMES
+            }
         for seed in self.seeds:
             for regime in REGIMES:
-                case = f"{regime}/{seed}"
-                found[f"sim/{case}"] = partial(self.bounded, regime, seed)
-                found[f"real/{case}"] = partial(self.real, regime, seed)
-                if self.before and regime != "earth":
-                    found[f"before/{case}"] = partial(
-                        self.earlier, self.before, regime, seed
-                    )
-                for policy in POLICIES if regime in POLICY_REGIMES else []:
-                    found[f"policy/{case}/{policy}"] = partial(
-                        self.rival, policy, regime, seed
-                    )
-            for name, options in LARGE.items():
-                found[f"large/{name}/{seed}"] = partial(self.large, options, seed)
-            found[f"swarm/{seed}"] = partial(self.swarm, seed)
+                found[f"sim/{regime}/{seed}"] = partial(self.bounded, regime, seed)
+                found[f"real/{regime}/{seed}"] = partial(self.real, regime, seed)
+            for regime in COMPARED_REGIMES:
+                for name in POLICIES:
+                    take = partial(self.rival, name, regime, seed)
+                    found[f"policy/{regime}/{seed}/{name}"] = take
+                for name in VARIANTS:
+                    take = partial(self.variant, name, regime, seed)
+                    found[f"variant/{regime}/{seed}/{name}"] = take
             found[f"history/{seed}"] = partial(self.history, seed)
+        for seeds in self.swarm_seeds:
+            for at in range(0, len(seeds), SWARM_PIECE):
+                piece = seeds[at : at + SWARM_PIECE]
+                found[f"swarm/{piece[0]}"] = partial(self.swarm, piece)
         for pattern in REJOIN_RATES:
             for nodes in (63, 1000):
-                found[f"rejoin/{pattern}/{nodes}"] = partial(
-                    self.rejoin, pattern, nodes
-                )
+                take = partial(self.rejoin, pattern, nodes)
+                found[f"rejoin/{pattern}/{nodes}"] = take
+        if self.own:
+            path = self.own / "outcome.json"
+            found["own/sol"] = lambda _: json.loads(path.read_text())
         found |= {f"drills/{name}": partial(self.drill, name) for name in DRILLS}
         found |= {f"speed/{part}": partial(self.speed, part) for part in SPEED_PARTS}
         return found
 
-    def generate(self, options: str, seed: int, work: Path) -> Path:
+    def comparable(self) -> Measurements:
+        """Those that can be taken of the previous release too."""
+        found: Measurements = {f"costs/{it}": partial(self.costs, it) for it in COSTS}
+        for seed in self.seeds:
+            for regime in REGIMES:
+                found[f"sim/{regime}/{seed}"] = partial(self.sol, regime, seed)
+            for name, options in LARGE.items():
+                found[f"large/{name}/{seed}"] = partial(self.large, options, seed)
+            for name in BAD_ROVERS:
+                found[f"bad-rover/{name}/{seed}"] = partial(self.bad_rover, name, seed)
+            found[f"two-landers/{seed}"] = partial(self.two_landers, seed)
+        return found
+
+    def generate(self, options: str, seed: int, work: Path, *more: str) -> Path:
         words = f"{options} --seed {seed} {TINY if self.small else ''}".split()
         values = dict(zip(words[::2], words[1::2], strict=True))
-        call(self.corvid, "gen", work / "scenario", *chain(*values.items()))
+        given = [*chain(*values.items()), *more, *["--scripts"] * self.scripts]
+        call(self.corvid, "gen", work / "scenario", *given)
         return work / "scenario" / "scenario.toml"
 
-    def survey(self, regime: str, seed: int, work: Path) -> Path:
+    def survey(self, regime: str, seed: int, work: Path, *more: str) -> Path:
         size = SIZES.get(regime, "--sols 1")
-        return self.generate(f"--regime {regime} {size}", seed, work)
+        return self.generate(f"--regime {regime} {size}", seed, work, *more)
 
-    def simulate(self, program: Path, scenario: Path, *options: str) -> Json:
-        jobs = ("--jobs", self.threads)
-        return report_of(scenario.parent, program, "sim", scenario, *jobs, *options)
+    def simulate(self, scenario: Path, *options: str | Path) -> Json:
+        options += ("--jobs", str(self.threads))
+        return report_of(scenario.parent, self.corvid, "sim", scenario, *options)
+
+    def sol(self, regime: str, seed: int, work: Path) -> Json:
+        return self.simulate(self.survey(regime, seed, work))
 
     def bounded(self, regime: str, seed: int, work: Path) -> Json:
-        scenario = self.survey(regime, seed, work)
-        report = self.simulate(self.corvid, scenario)
+        scenario, journeys = self.survey(regime, seed, work), work / "journeys.csv"
+        if regime == "drives":
+            report = self.simulate(scenario, "--journeys", journeys)
+            report["maps"] = urgent_maps(journeys)
+        else:
+            report = self.simulate(scenario)
         if regime in WITHOUT_ROOFLINE:
             return report | {"bound": report["ceiling"]["on_time"]}
         if regime == "earth":
@@ -156,42 +218,62 @@ class Bench:
                 scenario, "--delivered-to", "earth"
             )
         else:
-            submit_at_final_homes(scenario, report)
+            scenarios.submit_at_final_homes(scenario, report)
         return report | {"bound": self.roofline(scenario)}
 
     def roofline(self, scenario: Path, *options: str) -> int:
-        workload = call(self.corvid, "ceiling", scenario, "--workload", *options)
-        bounds = call(
-            sys.executable, ROOT / "tools/roofline.py", given=workload["text"]
-        )
-        return int(json.loads(bounds["text"])["on_time_roofline"])
+        """It takes minutes and depends on no scheduler, so it is kept under a hash of all that it reads."""
+        workload = call(self.corvid, "ceiling", scenario, "--workload", *options)[
+            "text"
+        ]
+        solver = ROOT / "tools/roofline.py"
+        key = hashlib.sha256(solver.read_bytes() + workload.encode()).hexdigest()
+        path = self.bounds / f"{key}.json"
+        if not path.exists():
+            draft = scenario.with_name("bound.json")
+            draft.write_text(call(sys.executable, solver, given=workload)["text"])
+            self.bounds.mkdir(parents=True, exist_ok=True)
+            shutil.move(draft, path)
+        return int(json.loads(path.read_text())["on_time_roofline"])
 
     def rival(self, policy: str, regime: str, seed: int, work: Path) -> Json:
-        return self.simulate(
-            self.corvid, self.survey(regime, seed, work), "--policy", policy
-        )
+        return self.simulate(self.survey(regime, seed, work), "--policy", policy)
 
-    def earlier(self, program: Path, regime: str, seed: int, work: Path) -> Json:
-        scenario = self.survey(regime, seed, work)
-        fleet = scenario.with_name("fleet.toml")
-        fleet.write_text(NEW_KEYS.sub("", fleet.read_text()))
-        version = call(program, "--version")["text"].split()[-1]
-        return self.simulate(program, scenario) | {"version": version}
+    def variant(self, name: str, regime: str, seed: int, work: Path) -> Json:
+        scripts, options = VARIANTS[name]
+        bench = replace(self, scripts=scripts)
+        return self.simulate(bench.survey(regime, seed, work, *options.split()))
 
     def real(self, regime: str, seed: int, work: Path) -> Json:
-        scenario = self.survey(regime, seed, work)
+        scenario = replace(self, scripts=False).survey(regime, seed, work)
         options = ("--dir", work / "run", "--time-scale", self.time_scale)
         return report_of(work, self.corvid, "run", scenario, *options)
 
     def large(self, options: str, seed: int, work: Path) -> Json:
-        return self.simulate(self.corvid, self.generate(options, seed, work))
+        return self.simulate(self.generate(options, seed, work))
 
-    def swarm(self, seed: int, _: Path) -> Json:
-        first = FIRST_WIDE_SEED + seed * SWARM_SEEDS
-        count = 10 if self.small else SWARM_SEEDS
-        words = ["swarm", "--seeds", f"{first}..{first + count - 1}"]
-        done = call(self.corvid, *words, "--jobs", self.threads, allowed=(0, 1))
-        return done | {"command": " ".join(words)}
+    def bad_rover(self, name: str, seed: int, work: Path) -> Json:
+        scenario = self.survey("reference", seed, work)
+        scenarios.spoil_a_rover(scenario, *BAD_ROVERS[name])
+        return self.simulate(scenario)
+
+    def two_landers(self, seed: int, work: Path) -> Json:
+        scenario = self.generate(TWO_LANDERS, seed, work)
+        scenarios.lose_two_landers(scenario, seed)
+        return self.simulate(scenario)
+
+    def costs(self, name: str, _: Path) -> Json:
+        script, *case = COSTS[name]
+        return call(sys.executable, ROOT / "bench" / script, self.corvid, *case)
+
+    def swarm(self, seeds: range, _: Path) -> Json:
+        seeds = seeds[:2] if self.small else seeds
+        words = ("--seeds", f"{seeds[0]}..{seeds[-1]}", "--jobs", self.threads)
+        done = call(self.corvid, "swarm", *words, allowed=(0, 1))
+        failed = re.findall(r"(?m)^seed (\d+): ", done["errors"])
+        if done["text"] != f"{len(seeds)} seeds, {len(failed)} failed\n":
+            raise Failed(f"no verdict: {done['text']} {done['errors'][-300:]}")
+        return done | {"first": seeds[0], "last": seeds[-1], "failed": failed}
 
     def history(self, seed: int, work: Path) -> Json:
         size = "--nodes 6 --seconds 15" if self.small else ""
@@ -213,15 +295,3 @@ class Bench:
 
     def speed(self, part: str, _: Path) -> Json:
         return call(ROOT / "bench/run", part)
-
-
-def submit_at_final_homes(scenario: Path, report: Json) -> None:
-    """A plan whose home is lost counts at the node that took over, so its bound must too."""
-    text = scenario.read_text()
-    for name, plan in report["by_plan"].items():
-        if plan["home"]:
-            submitter = rf'node = "[^"]*"(?=\nplan = "{re.escape(name)}\.toml")'
-            text, count = re.subn(submitter, f'node = "{plan["home"]}"', text)
-            if count != 1:
-                raise Failed(f"the scenario does not submit {name} once")
-    scenario.write_text(text)

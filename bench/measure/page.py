@@ -1,27 +1,72 @@
 """Turns rows into the page of measurements. A section that has no rows is left out."""
 
+import re
 import textwrap
+from collections import Counter
 from collections.abc import Callable, Iterable
 from fnmatch import fnmatch
 from statistics import median
 
 from .catalogue import (
+    COMPARED_REGIMES,
     LARGE,
     POLICIES,
-    POLICY_REGIMES,
     REGIMES,
     REJOIN_RATES,
     SIZES,
     SPEED_PARTS,
     WITHOUT_ROOFLINE,
 )
-from .rows import Row
+from .rows import BEFORE, Row
 
-DRILL_TEXTS = {
-    "dead-rover": "A rover holds 5,000 tokens when it dies or is cut off, unforeseen. Claiming its "
-    "tasks late misses their deadline, and claiming them early repeats its work.",
-    "storm": "Every rover caches the same maps, of which no lander has a copy, and all their disks "
-    "fill in one minute. Two copies of each map must be left.",
+VARIANT_TEXTS = {
+    "stand-ins": "Stand-ins, which always run once",
+    "unsure": "Scripts on nodes that cannot make sure runs (`--unsure all`)",
+}
+BAD_ROVER_TEXTS = {
+    "3": "spoils 3% of its runs",
+    "20": "spoils 20% of its runs",
+    "100": "spoils every run",
+    "stuck": "gives the same wrong bytes for 20% of its tasks",
+}
+# Each cost's measurement, and what stands around its figure in the output.
+COST_FIGURES = {
+    "MB written for a task that reads a frame and a shared map of 150 MB": (
+        "runs",
+        r"(\S+) MB written",
+    ),
+    "CPU ms for that task": ("runs", r"(\S+) CPU ms\n"),
+    "CPU ms a second to watch a task that sleeps": ("runs", r"watching: (\S+)"),
+    "Device bytes for each byte that a rover keeps, at 100 kB a second": (
+        "trickle",
+        r"rover: (\S+)",
+    ),
+    "CPU s for each GB that a rover takes and sends to two landers": (
+        "bulk",
+        r"rover: .* (\S+) CPU s",
+    ),
+}
+# Each drill's story, and how to sum up some columns of its table.
+DRILL_TEXTS: dict[str, tuple[str, dict[str, Callable[[list[float]], float]]]] = {
+    "dead-rover": (
+        (
+            "A rover that holds 5,000 tasks dies or is cut off, unforeseen. At worst, {:g}% "
+            "of them are on time, and {:g} slot hours are wasted."
+        ),
+        {"worst seed": min, "wasted slot hours": max},
+    ),
+    "storm": (
+        (
+            "All rovers' disks fill in one minute, with no lander in reach. Each shared map keeps "
+            "at least {:g} copies, and {:g} raw items are refused."
+        ),
+        {"fewest copies of a map": min, "refused": sum},
+    ),
+}
+HEADLINE_REGIMES = {
+    "reference": "in an ordinary sol",
+    "home-lost": "with the plan's home destroyed",
+    "tactical": "with 4-hour deadlines",
 }
 
 
@@ -63,14 +108,57 @@ def audit(rows: list[Row]) -> str:
     )
 
 
+def unless_clean(rows: list[Row]) -> str:
+    return "" if audit(rows) == "clean" else f" (violations: {audit(rows)})"
+
+
 def machines(rows: list[Row]) -> str:
     return " or ".join(sorted({row.machine for row in rows}))
 
 
+def seeds_of(rows: list[Row], index: int = 2) -> str:
+    return ", ".join(sorted({row.part(index) for row in rows}, key=int))
+
+
+def of_ceiling(rows: list[Row]) -> str:
+    return percent(total(rows, "on_time"), total(rows, "ceiling", "on_time"))
+
+
+def column(markdown: str, name: str) -> list[float]:
+    heading, _, *lines = (re.split(r" *\| *", it) for it in markdown.splitlines() if it)
+    return [float(line[heading.index(name)].rstrip("%")) for line in lines]
+
+
+def faults_of(run: Row) -> str:
+    """All that was wrong in a sol of real programs, in the README's words."""
+    report = run.figures
+    names = {"agreement": "late agreements (promise 5)"}
+    faults = [
+        f"{count:,} {names.get(kind, f'violations of `{kind}`')}"
+        for kind, count in report["violations"].items()
+        if count
+    ]
+    if report["exit"] and not faults:
+        faults.append("a program that failed")
+    return " and ".join(faults)
+
+
+def by_hand(run: Row) -> str:
+    accepted, compared = run.figures["accepted"], run.figures.get("by_hand")
+    if not compared:
+        return "The results were not compared with runs by hand."
+    if compared["equal"] == compared["fetched"] >= accepted:
+        return "Every result equals a run by hand."
+    count = max(accepted, compared["fetched"])
+    return f"**Only {compared['equal']:,} of {count:,} results were fetched and equal a run by hand.**"
+
+
 class Figures:
-    def __init__(self, rows: list[Row]) -> None:
+    def __init__(self, rows: list[Row], commits: list[str]) -> None:
         self.rows = rows
-        self.commit = rows[0].commit
+        self.commits = commits
+        versions = {row.commit for row in rows if row.name.startswith(BEFORE)}
+        self.release = " and ".join(sorted(versions)) or "Last release"
 
     def named(self, pattern: str) -> list[Row]:
         """Every run that gave figures. Real runs differ, so none of them replaces another."""
@@ -96,94 +184,190 @@ class Figures:
             total(rows, "on_time"), sum(total(self.twin(r), "bound") for r in rows)
         )
 
+    def beside(self, rows: list[Row]) -> str:
+        """A share to compare with the default's. If it is of fewer seeds, it has the default's for those."""
+        rows = [row for row in rows if self.twin(row)]
+        cell = self.of_bound(rows) + unless_clean(rows)
+        if rows and len(rows) < len(self.simulated(f"sim/{rows[0].part(1)}/*")):
+            default = self.of_bound([self.twin(row)[0] for row in rows])
+            cell += f" (against {default}; seed {seeds_of(rows)})"
+        return cell
+
+    def own_runs(self) -> list[Row]:
+        """Worst first. A run that was read before and after its comparison counts once."""
+        rows = sorted(self.named("own/sol"), key=lambda row: "by_hand" in row.figures)
+        runs = {row.figures["rehearsal"]["real_s"]: row for row in rows}.values()
+        return sorted(runs, key=lambda it: (not faults_of(it), it.figures["on_time"]))
+
     def page(self) -> str:
         sections: dict[str, tuple[str, Callable[[], str]]] = {
+            "A sol of real programs": ("own/*", self.own),
             "Tasks on time": ("sim/*", self.on_time),
-            "What that costs": ("sim/*", self.costs),
-            "Other policies": ("policy/*", self.policies),
-            "On real processes": ("real/*", self.real),
+            "Urgent maps": ("sim/drives/*", self.urgent),
+            "A rover that computes wrongly": ("bad-rover/*", self.bad_rover),
+            "Two landers lost": ("two-landers/*", self.two_landers),
+            "Costs at real size": ("costs/*", self.costs),
             "Large fleets and long missions": ("large/*", self.large),
+            "Stand-ins on real processes": ("real/*", self.real),
             "Agreeing after a long absence": ("rejoin/*", self.rejoins),
-            "A dead rover, and an eviction storm": ("drills/*", self.drills),
+            "Drills": ("drills/*", self.drills),
             "Speed": ("speed/*", self.speed),
             "Random faults": ("swarm/*", self.swarm),
             "The history check": ("history/*", self.history),
         }
+        alike = ", which build the same program" if self.commits[1:] else ""
         out = "# Measurements\n\n" + text(
-            f"Every figure on this page was taken at commit {self.commit}, by "
-            "[one script](../bench/README.md#the-page-of-measurements), which also wrote the page. "
-            "Each section says whether it is simulated. [The journal](../journal/README.md#runs) "
-            "has longer runs, and the figures of earlier commits."
+            f"These figures are of commit {' or '.join(self.commits)}{alike}. "
+            "[One script](../bench/README.md#the-page-of-measurements) takes them and writes this "
+            "page. The *ceiling* is the tasks that could be on time if only the contacts set the "
+            "limit. The *roofline* also counts slots and link volumes, and no scheduler could pass "
+            "it, even with perfect foresight."
         )
         if self.rows[0].small:
             out += text(
                 "**This is a trial at tiny sizes, and not at those that the text gives.**"
             )
+        missing = []
         for title, (pattern, body) in sections.items():
-            out += f"## {title}\n\n{body()}" if self.named(pattern) else ""
-        missing = [
-            title for title, (pattern, _) in sections.items() if not self.named(pattern)
+            if self.named(pattern):
+                out += f"## {title}\n\n{body()}"
+            elif body != self.real:
+                missing.append(title.lower())
+        gaps = [
+            f"`{row.name}` ended without figures."
+            for row in self.rows
+            if row.error and not self.named(row.name)
         ]
-        gaps = [f'- "{title}" was not run at this commit.\n' for title in missing]
-        gaps += [
-            f"- `{row.name}` ended without figures.\n" for row in self.rows if row.error
-        ]
+        if missing:
+            gaps.append(
+                f"These were not measured at this commit: {'; '.join(missing)}. "
+                "[The journal](../journal/README.md#runs) has earlier figures."
+            )
         if gaps:
-            out += "## What is missing\n\n" + "".join(gaps)
+            out += "## What is missing\n\n" + text(" ".join(gaps))
         return out.rstrip() + "\n"
 
+    def own(self) -> str:
+        def outcome(run: Row) -> str:
+            report, faults = run.figures, faults_of(run)
+            conduct = report["rehearsal"]
+            return text(
+                f"With the clock at {conduct['time_scale']:g} times its speed, on {run.machine}, "
+                f"{report['on_time']:,} of {report['tasks']:,} tasks are on time. That is "
+                f"**{of_ceiling([run])} of the ceiling.** "
+                + (
+                    f"**The audit failed, with {faults}.** "
+                    if faults
+                    else "The audit is clean. "
+                )
+                + f"Stalls of the host excused late agreement in {report['late_agreements']:,} of "
+                f"{report['contacts_checked']:,} contacts. {by_hand(run)}"
+            )
+
+        runs = self.own_runs()
+        return text(
+            "[`bench.own_sol`](../bench/README.md#the-main-job-with-real-programs) plays an ordinary "
+            f"sol on {runs[0].figures['nodes']} **real processes**, with Python scripts, default "
+            "settings and files of a thousandth of their real size. At the peak, the busiest rover "
+            "is destroyed and a lander goes down for 14 hours."
+        ) + "".join(map(outcome, runs))
+
     def on_time(self) -> str:
-        before = self.simulated("before/*")
-        release = (
-            f"Release {before[0].figures['version']}" if before else "Previous release"
-        )
-        seeds = sorted({int(row.part(2)) for row in self.named("sim/*")})
+        everything = self.simulated("sim/*")
         lines = [
             [
                 f"`{regime}`",
-                REGIMES[regime] + (f" (`{SIZES[regime]}`)" if regime in SIZES else ""),
-                self.of_bound(rows),
-                ", ".join(self.of_bound([row]).rstrip("%") for row in rows),
-                self.of_bound(self.simulated(f"before/{regime}/*")),
-                audit(rows),
+                REGIMES[regime],
+                self.of_bound(rows) + unless_clean(rows),
+                min(
+                    (self.of_bound([row]) for row in rows), key=lambda it: (len(it), it)
+                ),
+                self.beside(self.simulated(f"{BEFORE}sim/{regime}/*")),
             ]
             for regime, rows in self.by_regime().items()
         ]
         return (
             text(
-                "These figures are **simulated**. Unless its row gives other options, a run is "
-                "one sol of 60 rovers and 3 landers, "
-                "with about 200,000 tasks and cuts of 2 to 30 hours, in which no operator acts. "
-                "The tasks on time are given as a share of [the roofline](rehearsing.md#the-report), "
-                "which a scheduler with perfect foresight could not pass. For "
-                f"`{'` and `'.join(WITHOUT_ROOFLINE)}` the bound is the ceiling, and for `home-lost` it is that of "
-                "a plan submitted at the node that took over. The seeds are "
-                f"{', '.join(map(str, seeds))}. This repeats one run:"
+                "These are **simulated** sols of 60 rovers, 3 landers and 200,000 tasks, with cuts "
+                f"of 2 to 30 hours and no operator. (`{'` and `'.join(SIZES)}` are several sols of "
+                "20 rovers.) The tasks are scripts with default settings, and every run that a real "
+                "node would make is counted, spot checks too. The nodes can make sure runs, as they "
+                "can as root or under the shipped unit."
             )
-            + f"```sh\ncorvid gen basin --regime tactical --sols 1 --seed {seeds[0]}\n"
-            "corvid sim basin/scenario.toml --report report.json\n"
+            + "```sh\ncorvid gen basin --regime tactical --sols 1 --scripts --seed "
+            f"{everything[0].part(2)}\ncorvid sim basin/scenario.toml\n"
             "corvid ceiling basin/scenario.toml --workload | python3 tools/roofline.py\n```\n\n"
-            + table(
-                f"Regime | What happens | On time | Each seed | {release} | Audit",
-                lines,
+            + text(
+                f"Shares are of the roofline, or for `{'` and `'.join(WITHOUT_ROOFLINE)}` of the "
+                f"ceiling, on seeds {seeds_of(everything)}."
+                + " Every audit is clean." * (audit(everything) == "clean")
+                + (
+                    f" Release {self.release} played the same sols, but **its simulator counts one "
+                    "run for each task,** where its real nodes ran each script twice."
+                )
+                * bool(self.named(f"{BEFORE}sim/*"))
             )
+            + table(
+                f"Regime | What happens | On time | Worst seed | {self.release}", lines
+            )
+            + self.variants()
+            + self.ordinary_costs()
             + self.on_earth()
-            + self.urgent()
             + self.outlook()
+        )
+
+    def variants(self) -> str:
+        kinds = {f"variant/{{}}/*/{it}": name for it, name in VARIANT_TEXTS.items()}
+        kinds |= {f"policy/{{}}/*/{it}": f"`--policy {it}`" for it in POLICIES}
+        lines = [
+            [
+                name,
+                *(self.beside(self.simulated(it.format(r))) for r in COMPARED_REGIMES),
+            ]
+            for it, name in kinds.items()
+            if self.named(it.format("*"))
+        ]
+        default = [
+            self.of_bound(self.simulated(f"sim/{r}/*")) for r in COMPARED_REGIMES
+        ]
+        heading = " | ".join(
+            ["The same sols with", *(f"`{r}`" for r in COMPARED_REGIMES)]
+        )
+        return (
+            table(heading, [["Scripts, as above", *default], *lines]) if lines else ""
+        )
+
+    def ordinary_costs(self) -> str:
+        rows = self.simulated("sim/reference/*")
+        if not rows:
+            return ""
+        wait_s = median(row.figures["wait_s"]["p50"] for row in rows)
+        wasted, checks = (
+            percent(total(rows, key), total(rows, "slot_s"))
+            for key in ("wasted_slot_s", "check_slot_s")
+        )
+        return text(
+            f"In `reference`, the median task waits {wait_s / 3600:.1f} hours, since nodes schedule "
+            f"for deadlines. Repeated work takes {wasted} of slot time, and spot checks {checks}. "
+            f"The links carry {total(rows, 'payload_bytes') / len(rows) / 1e9:,.0f} GB, and "
+            f"{total(rows, 'metadata_bytes') / total(rows, 'tasks') / 1e3:.1f} kB of metadata a task."
         )
 
     def on_earth(self) -> str:
         def share(rows: list[Row]) -> str:
             came = total(rows, "deliveries_by_node", "earth", "on_time")
-            return percent(came, total(rows, "bound_on_earth"))
+            bounds = (total(self.twin(row), "bound_on_earth") for row in rows)
+            return percent(came, sum(bounds))
 
         rows = self.simulated("sim/earth/*")
         if not rows:
             return ""
+        old = [it for it in self.simulated(f"{BEFORE}sim/earth/*") if self.twin(it)]
         return text(
-            "The row `earth` counts results at their home on Mars. The hazard maps must also reach "
-            f"Earth, where {share(rows)} as many are on time as their roofline allows. The seeds "
-            f"have {', '.join(share([row]) for row in rows)}."
+            "The row `earth` counts results at their home on Mars. The hazard maps that reach Earth "
+            f"in time are {share(rows)} of their roofline"
+            + f", against {share(old)} in {self.release}" * (len(old) == len(rows))
+            + "."
         )
 
     def outlook(self) -> str:
@@ -199,75 +383,104 @@ class Figures:
             abs(seen["on_time"] - plan["on_time"]) / plan["tasks"]
             for plan, seen in asked
         ]
-        widths = [(seen["high"] - seen["low"]) / plan["tasks"] for plan, seen in asked]
         held = sum(
             seen["low"] <= plan["on_time"] <= seen["high"] for plan, seen in asked
         )
         return text(
-            f"The homes of {len(asked)} of those plans were asked for "
-            "[the outlook](planning.md#will-it-come-in) halfway to the last deadline. Its median "
-            f"error was {median(errors):.1%} of the tasks, and its worst {max(errors):.1%}. Its "
-            f"range held the truth for {held}, and had a median width of {median(widths):.1%}."
+            f"Halfway to their last deadlines, the outlook of {len(asked)} plans erred by "
+            f"{median(errors):.1%} of the tasks at the median, and by {max(errors):.1%} at worst. "
+            f"Its range held the truth for {held}."
         )
 
     def urgent(self) -> str:
-        rows = self.simulated("sim/drives/*")
-        if not rows:
-            return ""
-        on_time, tasks = (
-            total(rows, "by_priority", "9", key) for key in ("on_time", "tasks")
+        maps = [row.figures["maps"] for row in self.simulated("sim/drives/*")]
+        causes = sum((Counter[str](it["causes"]) for it in maps), Counter[str]())
+        hopeless = causes["no_path"] + causes["no_input"]
+        return text(
+            f"In the **simulated** `drives`, {causes.total():,} hazard maps are due ten minutes after "
+            f"their frames, and {hopeless:,} of them have no frames or no path to their driver. Of the rest, "
+            f"{percent(causes['on_time'], causes.total() - hopeless)} are on time. Those take "
+            f"{median(it['wait_s'] for it in maps):.0f} s at the median."
+        )
+
+    def bad_rover(self) -> str:
+        def cell(pattern: str) -> str:
+            rows = sorted(self.simulated(pattern), key=lambda row: row.name)
+            wrong = (
+                it.figures["undetected"] - it.figures["flagged_too_late"] for it in rows
+            )
+            return (", ".join(f"{it:,}" for it in wrong) or "-") + unless_clean(rows)
+
+        lines = (
+            [story, cell(f"bad-rover/{name}/*"), cell(f"{BEFORE}bad-rover/{name}/*")]
+            for name, story in BAD_ROVER_TEXTS.items()
+            if self.named(f"bad-rover/{name}/*")
         )
         return text(
-            f"In `drives`, {percent(on_time, tasks)} of the urgent tasks are on time. That is a share "
-            "of them all, also those that have no path to their driver."
+            "These are the wrong results that stand unflagged after a **simulated** `reference` sol, "
+            f"with those built on them, for seed {seeds_of(self.named('bad-rover/*'))}."
+        ) + table(f"One rover | Wrong and unflagged | {self.release}", lines)
+
+    def two_landers(self) -> str:
+        def lost(rows: list[Row]) -> str:
+            frames, gone = (
+                total(rows, "raw", "items"),
+                total(rows, "violations", "saved"),
+            )
+            others = sum(sum(row.figures["violations"].values()) for row in rows) - gone
+            return f"{gone:,.0f} of {frames:,.0f}" + unless_clean(rows) * bool(others)
+
+        rows, old = (self.simulated(f"{it}two-landers/*") for it in ("", BEFORE))
+        return text(
+            "Twenty **simulated** rovers take frames for eight sols, and two of the three landers "
+            f"are then destroyed at once. Over seeds {seeds_of(rows, 1)}, {lost(rows)} frames are lost."
+            + f" Release {self.release} loses {lost(old)}."
+            * bool(old)
         )
 
     def costs(self) -> str:
-        def line(regime: str, rows: list[Row]) -> list[str]:
-            tasks, waits = total(rows, "tasks"), [row.figures["wait_s"] for row in rows]
+        def cell(name: str, figure: str) -> str:
+            texts = (row.figures["text"] for row in self.named(name))
+            return ", ".join(re.findall(figure, "".join(texts))) or "-"
+
+        lines = (
+            [cost, cell(f"costs/{name}", figure), cell(f"{BEFORE}costs/{name}", figure)]
+            for cost, (name, figure) in COST_FIGURES.items()
+            if self.named(f"costs/{name}")
+        )
+        return text(
+            "These are of [**real processes**](../bench/README.md#costs-at-real-size) in real time, "
+            f"with a figure for each run. Other work on the host, {machines(self.named('costs/*'))}, "
+            "raises the CPU times."
+        ) + table(f"Cost | Now | {self.release}", lines)
+
+    def large(self) -> str:
+        def line(row: Row) -> list[str]:
+            report = row.figures
+            months = [
+                month["on_time"] / month["ceiling"]
+                for month in report.get("by_month", [])
+                if month["ceiling"]
+            ]
+            old = self.simulated(BEFORE + row.name)
             return [
-                f"`{regime}`",
-                ", ".join(
-                    f"{median(w[p] for w in waits) / 3600:.1f} h"
-                    for p in ("p50", "p99")
-                ),
-                percent(total(rows, "wasted_slot_s"), total(rows, "slot_s")),
-                percent(total(rows, "late", "votes"), tasks, 2),
-                percent(total(rows, "raw", "saved"), total(rows, "raw", "items")),
-                f"{total(rows, 'raw', 'refused'):,.0f}",
-                f"{total(rows, 'payload_bytes') / len(rows) / 1e9:,.0f} GB",
-                f"{total(rows, 'metadata_bytes') / tasks / 1e3:.1f} kB",
+                f"`{LARGE[row.part(1)]} --seed {row.part(2)}`",
+                f"{report['nodes']:,}",
+                f"{report['tasks']:,}",
+                of_ceiling([row]),
+                of_ceiling(old) + unless_clean(old),
+                f"{min(months):.1%}" if len(months) > 1 else "-",
+                f"{report['raw']['refused']:,} of {report['raw']['items']:,}",
+                audit([row]),
             ]
 
         return text(
-            "These are of the same **simulated** runs. A wait lasts from when a task's plan and raw "
-            "data exist until it is accepted at home. It is the median seed's, and it can be long "
-            "because nodes schedule for deadlines. Repeated work is a share of all slot time. "
-            "Payload is what all links carry in a run. Each rover makes about 8 GB of raw data a sol."
+            "These are **simulated** with scripts, and shares are of the ceiling. The year has 669 sols."
         ) + table(
-            "Regime | Wait: p50, p99 | Repeated work | Late for votes | Raw data saved | "
-            "Raw items refused | Payload | Metadata a task",
-            (line(regime, rows) for regime, rows in self.by_regime().items()),
+            f"Options of `corvid gen` | Nodes | Tasks | On time | {self.release} | Worst 30 sols | "
+            "Raw items refused | Audit",
+            map(line, self.simulated("large/*")),
         )
-
-    def policies(self) -> str:
-        def cell(pattern: str) -> str:
-            rows = self.simulated(pattern)
-            broken = "" if audit(rows) == "clean" else f" (violations: {audit(rows)})"
-            return self.of_bound(rows) + broken
-
-        lines = [
-            ["`escrow`, the default", *(cell(f"sim/{r}/*") for r in POLICY_REGIMES)]
-        ]
-        lines += [
-            [f"`{p}`", *(cell(f"policy/{r}/*/{p}") for r in POLICY_REGIMES)]
-            for p in POLICIES
-            if self.named(f"policy/*/{p}")
-        ]
-        return text(
-            "These are the tasks on time under [each policy](rehearsing.md#other-policies), in the "
-            "same **simulated** sols and as shares of the same roofline."
-        ) + table(" | ".join(["Policy", *(f"`{r}`" for r in POLICY_REGIMES)]), lines)
 
     def real(self) -> str:
         rows = self.named("real/*")
@@ -289,41 +502,12 @@ class Figures:
             for row in rows
         )
         return text(
-            "Here `corvid run` plays the same scenarios on 63 **real processes**, behind the link "
-            "emulator. The tasks are stand-ins, and sizes are divided by "
-            "1,000. At a time scale of 200, the minute of promise 5 lasts 0.3 seconds. The last "
-            "column counts the contacts in which a stall of the host excused a late agreement. "
-            "A node also has a two-hundredth of its processor time, which is too little for the relay of `orbiter-only`."
+            "Here `corvid run` plays the simulated sols on 63 **real processes**, with stand-in tasks. "
+            "The last column counts the contacts in which a stall of the host excused a late agreement."
         ) + table(
             "Regime | Seed | Host | Time scale | On time | Simulated | Largest rover and lander | Audit | "
             "Excused",
             lines,
-        )
-
-    def large(self) -> str:
-        def line(row: Row) -> list[str]:
-            report = row.figures
-            months = [
-                month["on_time"] / month["ceiling"]
-                for month in report.get("by_month", [])
-                if month["ceiling"]
-            ]
-            return [
-                f"`{LARGE[row.part(1)]} --seed {row.part(2)}`",
-                f"{report['nodes']:,}",
-                f"{report['tasks']:,}",
-                percent(report["on_time"], report["ceiling"]["on_time"]),
-                f"{min(months):.1%}" if len(months) > 1 else "-",
-                f"{report['raw']['refused']:,} of {report['raw']['items']:,}",
-                audit([row]),
-            ]
-
-        return text(
-            "These runs are **simulated**, and their bound is the ceiling."
-        ) + table(
-            "Options of `corvid gen` | Nodes | Tasks | On time | Worst 30 sols | "
-            "Raw items refused | Audit",
-            map(line, self.simulated("large/*")),
         )
 
     def rejoins(self) -> str:
@@ -359,10 +543,11 @@ class Figures:
     def drills(self) -> str:
         out = text("[These drills](../bench/README.md#drills) are **simulated**.")
         for row in self.simulated("drills/*"):
-            out += text(
-                f"{DRILL_TEXTS[row.part(1)]} The command is `drills {row.figures['command']}`."
+            story, columns = DRILL_TEXTS[row.part(1)]
+            sums = (
+                fold(column(row.figures["text"], it)) for it, fold in columns.items()
             )
-            out += row.figures["text"] + "\n"
+            out += text(f"`drills {row.figures['command']}`: {story.format(*sums)}")
         return out
 
     def speed(self) -> str:
@@ -379,47 +564,54 @@ class Figures:
         )
 
     def swarm(self) -> str:
-        lines = (
-            [f"`corvid {row.figures['command']}`", row.figures["text"].splitlines()[-1]]
-            for row in self.simulated("swarm/*")
+        pieces = [row.figures for row in self.named("swarm/*")]
+        seeds = {seed for it in pieces for seed in range(it["first"], it["last"] + 1)}
+        firsts = sorted(seed for seed in seeds if seed - 1 not in seeds)
+        lasts = sorted(seed for seed in seeds if seed + 1 not in seeds)
+        ranges = (f"{a}..{b}" for a, b in zip(firsts, lasts, strict=True))
+        failed = sorted({seed for it in pieces for seed in it["failed"]}, key=int)
+        verdict = (
+            f"**{len(failed)} failed: {', '.join(failed)}.**"
+            if failed
+            else "none failed."
         )
         return text(
-            "[The swarm](../crates/sim/README.md#the-swarm) plays one small **simulated** fleet "
-            "under random faults for each seed, and checks the promises and progress."
-        ) + table("Command | Outcome", lines)
+            "[`corvid swarm`](../crates/sim/README.md) plays a small **simulated** fleet under random "
+            f"faults for each seed, and checks the promises and progress. Of {len(seeds):,} seeds, "
+            f"{verdict} The seeds are {', '.join(ranges)}."
+        )
 
     def history(self) -> str:
-        rows = self.named("history/*")
-        lines = (
-            [
-                f"`corvid {row.figures['command']}`",
-                "**failed**" if row.figures["exit"] else "clean",
-            ]
-            for row in rows
+        outcomes = (
+            f"`corvid {row.figures['command']}` {'**failed**' if row.figures['exit'] else 'is clean'}."
+            for row in self.named("history/*")
         )
         return text(
             "[This check](../crates/history/README.md) loads **real processes** while they fail, "
-            f"and judges what their clients saw against the promises. It ran on {machines(rows)}."
-        ) + table("Command | Outcome", lines)
+            f"and judges what their clients saw against the promises. {' '.join(outcomes)}"
+        )
 
     def headlines(self) -> str:
         """The README's few lines."""
         out = ""
-        shares = {
-            regime: self.of_bound(rows) for regime, rows in self.by_regime().items()
-        }
-        if shares.keys() == REGIMES.keys():
+        for run in self.own_runs()[:1]:
+            report, faults = run.figures, faults_of(run)
             out += text(
-                f"In a simulated sol of 63 nodes, {shares['reference']} as many tasks are on time as "
-                f"a scheduler with perfect foresight could at best manage. That is {shares['lander-lost']} "
-                f"with a lander destroyed, {shares['home-lost']} with the plan's home destroyed, "
-                f"{shares['cut-off-teams']} with teams cut off, {shares['earth']} with the plan sent from "
-                f"Earth, {shares['tactical']} with 4-hour deadlines, and {shares['storm']} around a storm."
+                f"In a sped-up sol of {report['tasks']:,} Python tasks on {report['nodes']} real "
+                f"processes, with two nodes failing, {of_ceiling([run])} of those that the contacts "
+                f"allow are on time. {by_hand(run)}"
+                + f" The audit failed, with {faults}."
+                * bool(faults)
             )
-        for row in self.named("rejoin/lots/63")[:1]:
-            if row.figures["agreed"]:
-                out += text(
-                    "Two real nodes that are 5 million token changes apart agree after "
-                    f"{row.figures['agreed_after_s']:.1f} seconds at 250 kbit/s."
-                )
+        regimes = self.by_regime()
+        shares = [
+            f"{self.of_bound(regimes[regime])} {words}"
+            for regime, words in HEADLINE_REGIMES.items()
+            if regime in regimes
+        ]
+        if shares:
+            out += text(
+                "In simulation, against a scheduler with perfect foresight, the scripts on time are "
+                f"{', '.join(shares)}."
+            )
         return out.rstrip() + "\n"

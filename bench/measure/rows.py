@@ -10,6 +10,12 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+# Rows with such names are of the previous release, and have its version for a commit.
+BEFORE = "before/"
+
+
+class Failed(Exception):
+    """A command gave no figures."""
 
 
 @dataclass(frozen=True)
@@ -22,7 +28,7 @@ class Row:
     error: str | None = None
 
     def part(self, index: int) -> str:
-        return self.name.split("/")[index]
+        return self.name.removeprefix(BEFORE).split("/")[index]
 
     def add_to(self, folder: Path) -> None:
         """Each row has a file of its own, so the folders of several machines merge by copying."""

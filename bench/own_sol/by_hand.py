@@ -1,8 +1,10 @@
 """Runs a plan's tasks as plain commands, and compares. It uses no code of Corvid's."""
 
+import hashlib
 import itertools
 import os
 import re
+import shutil
 import subprocess
 import tomllib
 from collections.abc import Iterator
@@ -43,8 +45,12 @@ def tasks_of(plan: Path) -> Iterator[Task]:
             yield Task(block["name"].format(**values), block["kind"], args, inputs)
 
 
-def run(survey: Path, task: Task) -> None:
-    """Leaves the result in the survey's `data`, beside its inputs."""
+def digest(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+def run(survey: Path, task: Task) -> str:
+    """Leaves the result in the survey's `data`, beside its inputs, and returns its hash."""
     out = survey / "data" / task.name
     out.parent.mkdir(parents=True, exist_ok=True)
     script = {"stereo": "mesh"}.get(task.kind, task.kind)
@@ -54,22 +60,27 @@ def run(survey: Path, task: Task) -> None:
         subprocess.run(
             command, cwd=survey / "data", env={"PATH": PATH}, stdout=stdout, check=True
         )
+    return digest(out)
 
 
-def differences(plan: Path, results: Path) -> tuple[int, list[str]]:
-    """How many files `results` has, and those that a run by hand does not give."""
-    survey, tasks = plan.parent, {task.name: task for task in tasks_of(plan)}
-    files = (path for path in results.rglob("*") if path.is_file())
-    got = {str(path.relative_to(results)) for path in files}
-    wanted = got & tasks.keys()
-    wanted |= {name for it in wanted for name in tasks[it].inputs if name in tasks}
+def answers(plan: Path) -> dict[str, str]:
+    """The hash of every task's result, made on all cores."""
+    tasks, hashes = list(tasks_of(plan)), dict[str, str]()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for kinds in (("stereo", "classify"), ("hazard",)):
-            wave = [tasks[name] for name in wanted if tasks[name].kind in kinds]
-            list(pool.map(partial(run, survey), wave, chunksize=20))
+            wave = [task for task in tasks if task.kind in kinds]
+            made = pool.map(partial(run, plan.parent), wave, chunksize=20)
+            for task, answer in zip(wave, made, strict=True):
+                hashes[task.name] = answer
+                if len(hashes) % 10_000 == 0:
+                    print(f"by hand     {len(hashes)} of {len(tasks)}", flush=True)
+    for folder in {name.split("/")[0] for name in hashes}:
+        shutil.rmtree(plan.parent / "data" / folder)
+    return hashes
 
-    def differs(name: str) -> bool:
-        mine = survey / "data" / name
-        return name not in tasks or mine.read_bytes() != (results / name).read_bytes()
 
-    return len(got), sorted(filter(differs, got))
+def differences(hashes: dict[str, str], results: Path) -> tuple[int, list[str]]:
+    """How many files `results` has, and those that a run by hand does not give."""
+    files = (path for path in results.rglob("*") if path.is_file())
+    got = {str(path.relative_to(results)): digest(path) for path in files}
+    return len(got), sorted(name for name in got if got[name] != hashes.get(name))

@@ -20,7 +20,7 @@ The late windows of the scaled runs were not traced, and no run had 63 processes
 | 63 | 5.47 MB | 6.18 MB | 6.39 MB | 2, and 26 s of a third | 175 s |
 | 1,000 | 7.97 MB | 9.69 MB | 10.25 MB | 3, and 60 s of a fourth | 255 s |
 
-The long contacts are those of [the measurements](../../docs/measurements.md#agreeing-after-a-long-absence). A cut wastes 100 to 200 kB, which is the message that it interrupts and the next summary. With 63 nodes, 60 s carry about 1.5 million such changes, where the bound is 1.7 million.
+The long contacts are those of [the measurements](../../docs/measurements.md). A cut wastes 100 to 200 kB, which is the message that it interrupts and the next summary. With 63 nodes, 60 s carry about 1.5 million such changes, where the bound is 1.7 million.
 
 **Test.** `a_cut_contact_keeps_what_arrived` in crates/protocol/src/sync/tests.rs already shows that no shard crosses twice.
 

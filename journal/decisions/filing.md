@@ -80,7 +80,7 @@ terms were 1.2 MB. That fits, but the bytes were not counted by kind. Leaving fi
 
 ## What the flights show
 
-None had `awake`. All audits were clean. [The manual](../../docs/measurements.md#large-fleets-and-long-missions) has a year in 120 sols.
+None had `awake`. All audits were clean. [The measurements](../../docs/measurements.md) have the year.
 
 | The full year of 15 nodes, stopped in sol 172 | Sols 30 to 59 | Sols 120 to 149 |
 | --- | --- | --- |

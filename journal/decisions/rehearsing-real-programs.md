@@ -96,3 +96,12 @@ The second try was of 14a2161a, seed 1, at 200 times the speed, alone on [the sh
 It had 183,503 of 200,010 tasks on time, which is 99.0% of the ceiling. The audit ran all 183,518 accepted tasks again, and found no wrong answer.
 **The audit failed, with 13 late agreements** and nothing else. They were not traced, and the host held the emulator up for 21 real seconds.
 6,124 of 203,365 runs outlasted their runtime, so the report asks for `--time-scale 88`. The comparison with runs by hand was stopped unfinished.
+
+## Why the comparison never finished
+
+It ran for over four minutes without a word, and the guess was that it used one core. It used them all. A run by hand costs 19 ms, nearly all of it Python's start,
+so 183,518 need 58 CPU-minutes, or two minutes on 32 idle cores. The fetch came before that, and a reading of both sets of files on one core after it.
+On a loaded host, a cut of 17,993 results took 23 s to fetch and 127 s to compare, and all were equal.
+
+`python3 -S` saves only a quarter, and forking a warm interpreter would no longer be a plain run. But the runs by hand do not depend on the fleet.
+So they now come first, on a machine that need not be idle, and only their hashes are kept.
