@@ -117,7 +117,7 @@ def urgent_maps(journeys: Path) -> Json:
     timely = [row for row in maps.values() if not row["late"]]
     waits = [int(row["accepted_s"]) - int(row["ready_s"]) for row in timely]
     causes = Counter(row["late"] or "on_time" for row in maps.values())
-    return {"causes": causes, "wait_s": median(waits or [0])}
+    return {"causes": dict(causes), "wait_s": median(waits or [0])}
 
 
 @dataclass(frozen=True)

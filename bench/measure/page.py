@@ -611,7 +611,7 @@ class Figures:
         ]
         if shares:
             out += text(
-                "In simulation, against a scheduler with perfect foresight, the scripts on time are "
-                f"{', '.join(shares)}."
+                f"Simulated, the scripts on time are {', '.join(shares)}, "
+                "of the most that perfect foresight allows."
             )
         return out.rstrip() + "\n"
