@@ -101,6 +101,7 @@ class Measure(unittest.TestCase):
         ):
             self.commit(name, "")
             self.measure("run", "rows", "drills/storm", *SMALL)
+        # Only the rows' commits matter here, so these are ones that fail at once.
         self.measure("run", "rows", "before/costs/runs", f"--before={CORVID}", *SMALL)
         self.assertIn("which build the same program", self.written()[0])
 

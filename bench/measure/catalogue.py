@@ -47,7 +47,8 @@ SIZES = {
 TINY = "--rovers 10 --groups 20 --grain 1 --sols 1"
 # The first's linear program is too large to solve in minutes. The second's is untried.
 WITHOUT_ROOFLINE = ("dense", "drives")
-NEW_REGIMES = ("drives",)
+# The previous release lacks this regime and this fault.
+NEW_CASES = ("drives", "stuck")
 # Whether the tasks are scripts, and further options of `gen`.
 VARIANTS = {"stand-ins": (False, ""), "unsure": (True, "--unsure all")}
 POLICIES = ["ladder", "central", "local", "flood"]
@@ -144,7 +145,7 @@ class Bench:
             found |= {
                 BEFORE + name: take
                 for name, take in old.items()
-                if name.split("/")[1] not in NEW_REGIMES
+                if name.split("/")[1] not in NEW_CASES
             }
         for seed in self.seeds:
             for regime in REGIMES:

@@ -20,7 +20,7 @@ from .catalogue import (
 from .rows import BEFORE, Row
 
 VARIANT_TEXTS = {
-    "stand-ins": "Stand-ins, which always run once",
+    "stand-ins": "Stand-in tasks",
     "unsure": "Scripts on nodes that cannot make sure runs (`--unsure all`)",
 }
 BAD_ROVER_TEXTS = {
@@ -278,7 +278,9 @@ class Figures:
             [
                 f"`{regime}`",
                 REGIMES[regime],
-                self.of_bound(rows) + unless_clean(rows),
+                self.of_bound(rows)
+                + f" (seed {seeds_of(rows)})" * (seeds_of(rows) != seeds_of(everything))
+                + unless_clean(rows),
                 min(
                     (self.of_bound([row]) for row in rows), key=lambda it: (len(it), it)
                 ),
@@ -597,9 +599,9 @@ class Figures:
         for run in self.own_runs()[:1]:
             report, faults = run.figures, faults_of(run)
             out += text(
-                f"In a sped-up sol of {report['tasks']:,} Python tasks on {report['nodes']} real "
-                f"processes, with two nodes failing, {of_ceiling([run])} of those that the contacts "
-                f"allow are on time. {by_hand(run)}"
+                f"On {report['nodes']} real processes, in a sped-up sol of {report['tasks']:,} Python "
+                f"tasks with two nodes failing, {of_ceiling([run])} as many are on time as the "
+                f"contacts allow. {by_hand(run)}"
                 + f" The audit failed, with {faults}."
                 * bool(faults)
             )
@@ -611,7 +613,7 @@ class Figures:
         ]
         if shares:
             out += text(
-                f"Simulated, the scripts on time are {', '.join(shares)}, "
-                "of the most that perfect foresight allows."
+                "Simulated scripts reach these shares of what perfect foresight allows: "
+                f"{', '.join(shares)}."
             )
         return out.rstrip() + "\n"
