@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use corvid_protocol::ids::{NameKey, PackId};
+use corvid_protocol::ids::PackId;
 use corvid_protocol::pack::{Manifest, Origin};
 use corvid_protocol::time::{Millis, SECOND};
 use corvid_protocol::vault::{Clue, Entry, Share};
@@ -20,7 +20,6 @@ pub fn lines_of(manifest: &Manifest, mut take: impl FnMut(Tree, Line)) {
     for item in &manifest.items {
         let (name, made) = (item.name.as_bytes(), item.made.map(|it| (it.time() / SECOND) as u32));
         take(Tree::Names, Line { bytes: item.blob.size, made, ..line(name) });
-        take(Tree::Keys, line(&NameKey::of(&item.name).0));
         if let Origin::Raw { attributes } = &item.origin {
             for attribute in attributes {
                 take(Tree::Attributes, line(&[&encode(attribute), name].concat()));
@@ -51,18 +50,6 @@ impl Lookups {
         while let Some(from) = next {
             next = self.walk_a_while(tree, &from, &mut within);
         }
-    }
-
-    pub fn find(&self, name: NameKey) -> Vec<PackId> {
-        let mut packs = Vec::new();
-        self.walk(Tree::Keys, &name.0, &[], |met| {
-            if let Met::Line(line) = met {
-                packs.push(line.pack);
-            }
-            Step::On
-        });
-        packs.dedup();
-        packs
     }
 
     pub fn entries(&self, (first, pack): (&str, Option<PackId>)) -> Vec<Entry> {

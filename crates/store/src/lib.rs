@@ -24,6 +24,7 @@ mod incoming;
 mod index;
 mod inspect;
 mod joining;
+mod keys;
 mod layout;
 mod log;
 mod mend;

@@ -11,6 +11,7 @@ use corvid_protocol::record::{Record, RecordKey};
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use crate::index::lines_of;
+use crate::keys;
 use crate::layout::Layout;
 use crate::summary::{self, Draft};
 use crate::table::{self, Changes, ENTRY, Key, STOWAGE, encode};
@@ -64,7 +65,8 @@ pub fn write(db: &Connection, changes: &Changes) -> Result<BTreeSet<PackId>> {
     let whole = |key: &RecordKey| if let RecordKey::Pack(pack) = *key { Some(pack) } else { None };
     let others = changes.layouts.keys().chain(changes.stowed.keys()).copied();
     let changed = BTreeSet::from_iter(changes.records.keys().filter_map(whole).chain(others));
-    let (mut draft, mut edits) = (Draft::default(), <[Edits; 3]>::default());
+    let (mut draft, mut edits) = (Draft::default(), <[Edits; 2]>::default());
+    let mut keys = Vec::new();
     let (mut packs, mut stowed) = (BTreeSet::new(), Vec::new());
     for pack in changed {
         let was_stowed = summary::has(db, pack)?;
@@ -74,6 +76,7 @@ pub fn write(db: &Connection, changes: &Changes) -> Result<BTreeSet<PackId>> {
         } else if packs.is_empty() && !table::exists(db, STOWAGE)? {
             db.execute_batch(&table::setup(STOWAGE))?;
             Editor::plant(db)?;
+            keys::plant(db)?;
         }
         packs.insert(pack);
         let from = if was_stowed { STOWAGE } else { ENTRY };
@@ -97,6 +100,8 @@ pub fn write(db: &Connection, changes: &Changes) -> Result<BTreeSet<PackId>> {
         if out != into {
             out.inspect(|it| lines_of(it, |tree, line| edits[tree as usize].out.push(line)));
             into.inspect(|it| lines_of(it, |tree, line| edits[tree as usize].into.push(line)));
+            keys.extend(out.into_iter().flat_map(|it| keys::lines_of(it, -1)));
+            keys.extend(into.into_iter().flat_map(|it| keys::lines_of(it, 1)));
         }
         stowed.extend(is_stowed.then_some((pack, new)));
     }
@@ -106,6 +111,7 @@ pub fn write(db: &Connection, changes: &Changes) -> Result<BTreeSet<PackId>> {
     }
     if !packs.is_empty() {
         Editor::edit(db, edits)?;
+        keys::add(db, &keys)?;
     }
     draft.write(db).map(|()| packs)
 }

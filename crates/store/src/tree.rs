@@ -23,13 +23,12 @@ const NODES_A_WALK: usize = 64;
 /// Each is also the number of its root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tree {
-    /// Only this one has sums. In the others, a change seldom writes more than a leaf.
+    /// Only this one has sums. In the other, a change seldom writes more than a leaf.
     Names,
-    Keys,
     Attributes,
 }
 
-pub const TREES: [Tree; 3] = [Tree::Names, Tree::Keys, Tree::Attributes];
+pub const TREES: [Tree; 2] = [Tree::Names, Tree::Attributes];
 
 /// All lines with one key lie in one leaf.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,7 +193,7 @@ impl<'a> Editor<'a> {
         table::put(db, STOWAGE, &Key::NextNode, Some(&encode(&(TREES.len() as u64))))
     }
 
-    pub fn edit(db: &'a Connection, edits: [Edits; 3]) -> Result<()> {
+    pub fn edit(db: &'a Connection, edits: [Edits; 2]) -> Result<()> {
         let mut editor = Self { db, next_node: table::get_in(db, STOWAGE, &Key::NextNode)? };
         for (tree, Edits { mut out, mut into }) in TREES.into_iter().zip(edits) {
             out.sort_unstable();
