@@ -40,6 +40,11 @@ pub trait Vault: Debug + Send + Sync {
     /// The packs with an item of this name.
     fn find(&self, name: NameKey) -> Vec<PackId>;
 
+    /// Whether it is known, without a search, that only this pack has the name of this one of its items.
+    fn is_only_in(&self, _pack: PackId, _name: NameKey) -> bool {
+        false
+    }
+
     /// The next few entries, in the order of their names. Without a pack, `after` stands before
     /// every entry of its name. None are left once it gives none.
     fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry>;
