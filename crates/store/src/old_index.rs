@@ -21,7 +21,7 @@ pub const SETUP: &str = "
     ) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS stowed_by_key ON stowed (key);";
 const HAS: &str = "SELECT 1 FROM stowed WHERE name = ?1 AND pack = ?2";
-/// Each batch writes most of the tree of keys again, so they are large.
+/// Each batch writes the top of the trie of keys again, so they are large.
 const BATCH_ITEMS: usize = 100_000;
 
 /// The packs that it names, as far as it can be read.

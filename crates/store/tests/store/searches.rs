@@ -38,9 +38,16 @@ fn assert_answers(vault: &(dyn Vault + 'static), packs: &BTreeMap<PackId, Sample
     copies.sort_by_key(|&(item, pack)| (&item.name, pack));
     let entries = BTreeSet::from_iter(copies.iter().map(|&(item, pack)| (item.name.clone(), pack)));
     assert!(vault.under("", "").eq(entries.iter().cloned()));
-    for (name, _) in entries.iter().step_by(37) {
-        let packs = entries.iter().filter(|it| it.0 == *name).map(|it| it.1);
-        assert_eq!(vault.find(NameKey::of(name)), Vec::from_iter(packs));
+    let mut holders = BTreeMap::<&str, Vec<PackId>>::new();
+    for (name, pack) in &entries {
+        holders.entry(name).or_default().push(*pack);
+    }
+    for pack in (0..PACKS).map(sample) {
+        for Item { name, .. } in &pack.manifest.items {
+            let (key, packs) = (NameKey::of(name), holders.get(&**name).map_or(&[][..], |it| it));
+            assert_eq!(vault.find(key), packs);
+            assert!(!vault.is_only_in(pack.id(), key) || packs == [pack.id()]);
+        }
     }
     for prefix in ["", "raw/", "raw/1", "raw/3/", "raw/3/17", "s"] {
         let under = || copies.iter().map(|it| it.0).filter(|it| it.name.starts_with(prefix));
@@ -111,6 +118,70 @@ fn searches_and_totals_are_right_as_packs_come_and_go() {
             assert!(packs.iter().all(|(&id, pack)| disk.read(id).unwrap() == pack.bytes));
         }
     }
+}
+
+#[test]
+fn a_commit_that_stows_or_deletes_writes_far_fewer_rows_than_items() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    let database = rusqlite::Connection::open(dir.path().join("records.db")).unwrap();
+    let rows = || -> BTreeSet<i64> {
+        let Ok(mut all) = database.prepare("SELECT checksum FROM stowage") else {
+            return [].into();
+        };
+        all.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+    };
+    for seq in 0..200 {
+        let before = rows();
+        if seq < 150 {
+            disk.store.apply(storing(&disk.store, &Sample::new(seq, &[0; 500])).unwrap());
+        }
+        disk.commit(if seq < 150 { vec![Write::Stow(id(seq))] } else { deleting(id(seq - 150)) });
+        let written = rows().difference(&before).count();
+        assert!(written < 100, "{written} rows for pack {seq}");
+    }
+}
+
+#[test]
+fn a_name_is_known_to_be_in_one_pack_only_once_all_keys_have_been_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    let mut packs = Vec::from_iter((0..3).map(|seq| Sample::new(seq, &[1; 200])));
+    Arc::make_mut(&mut packs[1].manifest).items[0].name = "raw/0/0".into();
+    for pack in &packs {
+        disk.put(pack);
+    }
+    // Too large for a start to check all of it.
+    let padding = |k| Write::Put(Record::DepartedCompressed(k, 1, vec![7; MB]));
+    disk.commit((0..17).map(padding).chain((0..2).map(|seq| Write::Stow(id(seq)))).collect());
+    let alone = |disk: &Disk| {
+        let is_alone = |seq, it: &Item| disk.store.is_only_in(id(seq), NameKey::of(&it.name));
+        let count = |(pack, seq): (&Sample, _)| {
+            pack.manifest.items.iter().filter(|it| is_alone(seq, it)).count()
+        };
+        Vec::from_iter(packs.iter().zip(0..).map(count))
+    };
+    assert_eq!(alone(&disk), [199, 199, 0]);
+    drop(disk);
+    let mut disk = Disk::open(dir.path());
+    assert_eq!(alone(&disk), [0, 0, 0]);
+    disk.committer.catch_up().unwrap();
+    assert_eq!(alone(&disk), [199, 199, 0]);
+}
+
+#[test]
+fn a_name_that_hundreds_of_packs_have_is_found_in_each() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    for seq in 0..400 {
+        let mut pack = Sample::new(seq, &[1, 1]);
+        Arc::make_mut(&mut pack.manifest).items[0].name = "raw/same".into();
+        disk.store.apply(storing(&disk.store, &pack).unwrap());
+    }
+    disk.commit((0..400).map(|seq| Write::Stow(id(seq))).collect());
+    disk.commit((0..100).flat_map(|seq| deleting(id(seq))).collect());
+    assert_eq!(disk.store.find(NameKey::of("raw/same")), Vec::from_iter((100..400).map(id)));
+    assert_eq!(Inspection::open(dir.path()).unwrap().damage, []);
 }
 
 #[test]
