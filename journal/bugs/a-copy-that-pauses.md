@@ -38,8 +38,33 @@ One file that is unknown ends the kind's whole vouch. To leave only that file ou
 **Cost.** If the authority lacks the program, or has another build, each node's first installation takes the command. Whoever installs by hand has a shell there, and `init` names the command. Nodes keep the vouches that they have.
 A rehearsal's fleet has no authority, and still takes what is on the operator's machine.
 
-**What is left.** No hash covers a program that is found on `PATH`, or a folder. A cut copy still vouches for itself in `/bin` or `/usr/bin`, and wherever the authority's sample is cut alike.
-Each of those two has a `known_issue_` test. And a vouch that somebody gives for a cut copy is believed.
-
 **Tests.** `no_part_of_a_first_copy_runs_however_long_it_pauses` and `a_cut_copy_does_not_run_though_it_is_there_before_its_kind`, in crates/deploy/tests/programs.rs.
 The second replaces a test in which the authority's own file was the cut one, which no rule can tell from a whole one.
+
+## A binary says how long it is
+
+That left programs on `PATH`, and in `/bin` and `/usr/bin`. They take no vouch, so that `sh` and `python3` need no command and an update of the system stops nothing.
+The test for those two folders also went by a path's first letters, so `/usr/bin/../../tmp/x` passed.
+
+| Option | Verdict |
+| --- | --- |
+| Hash them under the vouch | Argued. Each update of `sh` would stop every script. |
+| Ask the package manager | Argued. It takes a reader for each one's database, and an image that was built without one has none. |
+| Believe a file whose time was set back, as installers do when they end | Argued. It is a guess from times, as were [the rules that vouches replaced](../decisions/programs-are-vouched-for.md). |
+| **An ELF file must end just where its last part does. Any other must be as the authority's, or have been vouched for** | Chosen. All 696 binaries in one Debian machine's `/usr/bin`, `/usr/local/bin` and Cargo's folder pass. |
+
+The node judges the file whenever it changes, so a second copy that is cut does not run either. It lists the hashes that it knows to be whole in `keys/programs.whole`.
+A new field among the vouches would have cost a node all of them if its upgrade backed out. An upgrade lists what is there.
+
+**Cost.** If the command's first word is a script, as 262 of those 958 programs are, an update of it stops the kind until `corvid installed`, or an `init` on a machine that has the same update.
+
+Four tests in crates/deploy/tests/programs.rs failed before. `nor_does_one_among_the_systems_programs` was written afterwards.
+
+## What is left
+
+- **A file that is cut alike on the authority's machine.** `known_issue_nor_if_the_authority_has_the_same_cut_copy` shows it. No system can avoid this.
+  One operator signs a short script on purpose. Another signs a longer one that is cut after the same line, and copies that to the nodes. Every machine has the same bytes and gets the same commands in both histories.
+  To ask for one more command would not part them, since both operators believe their file whole and would give it. The same holds for a bundle, and for any vouch that is given for a cut copy.
+- **A file that the command does not name,** such as a library, or a step that a script finds on `PATH`. No hash covers it, and a bundle is the cure. `known_issue_nor_if_it_is_a_step_that_a_script_finds_on_the_path` shows it.
+  It could be avoided, if the warden judged each file that a task opens. That was not built, since it would hold up every opening, and most such files are as mute about their length as a script.
+- A binary that is copied out of order can have its end before its middle.

@@ -24,7 +24,7 @@ use rustix::io::ioctl_fionread;
 use self::turns::{LONGEST_PAUSE, SLOW_HASH, Turns};
 use crate::bundles::lookout::digest_of_all;
 use crate::charter::Charter;
-use crate::vouches::{Signed, Vouches};
+use crate::vouches::{Signed, Vouches, is_the_systems};
 
 /// Paths that lead nowhere, or to the node's own files, such as its log. They are no part of a program.
 const VIEWS: [&str; 6] =
@@ -207,6 +207,7 @@ impl Guard {
         let mark = self.charter.clauses.bundles.get(name).map(|it| self.charter.depot.mark(it));
         let mut files = Vec::from_iter(mark.into_iter().chain(path(kind)));
         files.extend(self.vouched_paths(name, kind));
+        files.extend(named_paths(kind).filter(|it| is_the_systems(it)));
         files.dedup();
         files
     }
@@ -375,6 +376,10 @@ impl Guard {
         let (signed, name) = (Signed::of(&self.charter, name), kind.name(name));
         let cure =
             format!("once the right program is here, run `{}`", Self::vouch_command(name, kind));
+        if let Some(path) = self.vouches.doubtful_file(&signed, kind) {
+            let flaw = "may not be whole, and is not as on the machine that ran `corvid init`";
+            return Some(format!("{} {flaw}; {cure}", path.display()));
+        }
         let vouched = self.vouches.of(name).and_then(|it| it.version.as_ref());
         if !signed.needs_vouch(kind) {
             // The authority has signed all that tells one version from another.

@@ -3,16 +3,19 @@
 //! A charter can arrive before its program does, or after. Either way one version's program must not
 //! run under another's name, and no file says which version it is. So somebody must vouch for it.
 
+mod whole;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, chown};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use corvid_core::fleet::Kind;
 use corvid_link::write_private;
 use serde::{Deserialize, Serialize};
 
+use self::whole::{Wholes, is_whole_binary};
 use crate::charter::Charter;
 use crate::fleet_file::{held_path, issued_path, read_latest};
 use crate::programs::{self, hash};
@@ -40,6 +43,8 @@ pub struct Vouches {
     /// Where they are stored.
     #[serde(skip)]
     file: PathBuf,
+    #[serde(skip)]
+    wholes: Wholes,
 }
 
 /// The parts of a kind's program whose bytes the authority has signed. Any other is *installed*.
@@ -59,15 +64,29 @@ impl Signed {
 
     pub(crate) fn installed_paths(&self, kind: &Kind) -> Vec<PathBuf> {
         let program = self.program.then(|| programs::path(kind)).flatten();
-        // By their text, since a word may go on as a list of paths or a script.
-        let bundle = self.bundle.as_ref().map(|it| it.to_string_lossy());
         let is_signed = |path: &PathBuf| {
             Some(path) == program.as_ref()
                 // Like one on `PATH`, the system's own interpreter serves all versions of a bundle.
-                || bundle.is_some() && is_the_systems(path)
-                || bundle.as_ref().is_some_and(|it| path.to_string_lossy().starts_with(&**it))
+                || self.bundle.is_some() && is_the_systems(path)
+                || self.is_bundled(path)
         };
         programs::named_paths(kind).filter(|path| !is_signed(path)).collect()
+    }
+
+    /// By its text, since a word may go on as a list of paths or a script.
+    fn is_bundled(&self, path: &Path) -> bool {
+        let bundle = self.bundle.as_ref().map(|it| it.to_string_lossy());
+        bundle.is_some_and(|it| path.to_string_lossy().starts_with(&*it))
+    }
+
+    /// The program that is found on `PATH`, and the system's files that the command names.
+    fn taken_as_found(&self, kind: &Kind) -> Vec<PathBuf> {
+        // The node's own executable is running already.
+        let first = kind.command.iter().flatten().next();
+        let is_bare = first.is_some_and(|it| !it.contains('/') && it != "corvid");
+        let found = is_bare.then(|| programs::path(kind)).flatten();
+        let named = programs::named_paths(kind).filter(|it| is_the_systems(it));
+        found.into_iter().filter(|it| !self.is_bundled(it)).chain(named).collect()
     }
 
     /// The installed files that may be cut copies, unless they are as the authority's.
@@ -88,15 +107,20 @@ impl Signed {
     }
 }
 
-/// A package manager puts a file there only when it is whole.
-fn is_the_systems(path: &Path) -> bool {
+/// It serves every version of every kind.
+pub(crate) fn is_the_systems(path: &Path) -> bool {
     ["/bin", "/usr/bin"].iter().any(|it| path.starts_with(it))
+        && !path.components().any(|it| it == Component::ParentDir)
 }
 
 /// The hash of each file that nodes must be given by hand, as far as this machine has them.
 pub fn samples(charter: &Charter) -> BTreeMap<PathBuf, String> {
     let kinds = charter.fleet.kinds.iter();
-    let paths = kinds.flat_map(|(name, kind)| Signed::of(charter, name).copied_by_hand(kind));
+    let paths = kinds.flat_map(|(name, kind)| {
+        let signed = Signed::of(charter, name);
+        let found = signed.taken_as_found(kind).into_iter().filter(|it| it.is_file());
+        signed.copied_by_hand(kind).chain(found.filter(|it| !is_whole_binary(it)))
+    });
     let files = paths.filter(|path| path.is_absolute() && path.is_file());
     files.filter_map(|path| Some((path.clone(), hash(&path)?))).collect()
 }
@@ -192,6 +216,11 @@ impl Vouches {
         self.of(kind)?.files.get(self.home.name(path))
     }
 
+    /// A file of the kind that takes no vouch, and that nothing shows to be whole.
+    pub(crate) fn doubtful_file(&self, signed: &Signed, kind: &Kind) -> Option<PathBuf> {
+        signed.taken_as_found(kind).into_iter().find(|it| self.wholes.unknown_hash(it).is_some())
+    }
+
     /// Whether the kind's vouch is still the one that is stored.
     pub(crate) fn stands(&self, kind: &str) -> bool {
         let stored = Self::stored_in(&self.file);
@@ -208,7 +237,8 @@ impl Vouches {
         let (file, notes) = (path(settings), old_notes(settings));
         let is_current = |it: &Self| notes.is_none() || notes == it.inherited_from;
         let stored = Self::stored_in(&file).filter(is_current).unwrap_or_default();
-        let mut vouches = Self { home: Home::of(settings), file, ..stored.clone() };
+        let (home, wholes) = (Home::of(settings), Wholes::load(settings, charter));
+        let mut vouches = Self { home, file, wholes, ..stored.clone() };
         vouches.take_up_all(settings, charter);
         vouches.kinds.retain(|name, vouch| stored.of(name) == Some(vouch));
         vouches
@@ -249,7 +279,7 @@ impl Vouches {
             {
                 vouch.bind_new_files(&parts.installed_paths(kind), self.home);
             }
-            return;
+            return self.wholes.learn(charter, name, has_word);
         }
         let is_first = !self.was_lost && !self.kinds.contains_key(name);
         let vouch = self.kinds.entry(name.to_owned()).or_default();
@@ -277,6 +307,7 @@ impl Vouches {
                 vouch.version = None;
             }
         }
+        self.wholes.learn(charter, name, has_word);
         let copied = signed.zip(programs::path(kind));
         if vouch.signed.as_ref() != signed && !is_first {
             vouch.displaced = copied.as_ref().and_then(|(_, path)| hash(path));
@@ -325,10 +356,19 @@ impl Vouches {
                 vouches = Self { inherited_from: notes, ..Self::inherit(settings, charter) };
             }
             (vouches.home, vouches.file) = (Home::of(settings), path.clone());
+            vouches.wholes = Wholes::load(settings, charter);
             change(&mut vouches);
-            let stored = stored.map(|it| Self { home: vouches.home, file: path.clone(), ..it });
+            let Self { home, wholes, .. } = vouches.clone();
+            let stored = stored.map(|it| Self { home, file: path.clone(), wholes, ..it });
+            // The list comes first, or a crash would leave what passes for an upgrade.
+            let mut files = Vec::new();
+            if Wholes::stored(settings).as_ref() != Some(&vouches.wholes) {
+                files.push((Wholes::path(settings), vouches.wholes.text()));
+            }
             if stored.as_ref() != Some(&vouches) {
-                let text = toml::to_string(&vouches).map_err(io::Error::other)?;
+                files.push((path.clone(), toml::to_string(&vouches).map_err(io::Error::other)?));
+            }
+            for (path, text) in files {
                 if let Err(error) = write_private(&path, &text) {
                     stored.map_or(Ok(()), |it| it.end_outdated(&vouches))?;
                     return Err(io::Error::other(error));
@@ -425,18 +465,20 @@ pub fn vouch(
     let kind = charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some());
     let kind = kind.ok_or_else(|| refuse(format!("it has no kind {name} with a command")))?;
     let signed = Signed::of(&charter, name);
-    if signed.program && !signed.needs_vouch(kind) {
+    let found = signed.taken_as_found(kind);
+    if signed.program && !signed.needs_vouch(kind) && found.is_empty() {
         return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
     }
     let paths = signed.installed_paths(kind);
     let files = Vec::from_iter(paths.iter().filter(|path| path.is_file()).cloned());
-    if let Some(path) = files.iter().find(|it| programs::is_being_written(it)) {
+    if let Some(path) = files.iter().chain(&found).find(|it| programs::is_being_written(it)) {
         return Err(SettingsError::new(path, "it is still being written; let the copy end first"));
     }
     // Hashed before the node is made to wait.
     let mut bound = Vouch::default();
     bound.bind_new_files(&paths, Home::of(settings));
     Vouches::change(settings, &charter, |vouches| {
+        vouches.wholes.learn(&charter, name, true);
         let vouch = vouches.kinds.entry(name.to_owned()).or_default();
         vouch.give_anew(version);
         (vouch.files, vouch.missing) = (bound.files, bound.missing);

@@ -375,15 +375,111 @@ fn known_issue_nor_if_the_authority_has_the_same_cut_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a cut copy runs")]
-fn known_issue_nor_if_it_is_among_the_systems_programs() {
+fn nor_if_its_path_only_begins_like_those_of_the_systems_programs() {
     let node = Node(TempDir::new().unwrap());
-    // The node goes by how the path begins, so the test need not write there.
     let path = format!("/usr/bin/../..{}", node.path("script").display());
     node.write("script", "half and half");
     node.sign_command(1, &[path.into()], &[]);
     node.write("script", "half");
     assert!(!node.runs_after_a_start(), "a cut copy runs");
+}
+
+impl Node {
+    /// Signs a kind whose program is `tool` on `PATH`, while the authority has these bytes there.
+    fn sign_tool(sample: Option<&[u8]>, installed: &[&str]) -> Self {
+        let node = Self(TempDir::new().unwrap());
+        fs::create_dir(node.path("bin")).unwrap();
+        sample.inspect(|bytes| node.install_tool(bytes));
+        let keys = format!("command=['tool'],environment={{PATH={:?}}}", node.path("bin"));
+        node.sign_kind(&format!("k={{version='1',{keys}}}"), installed);
+        node
+    }
+
+    fn install_tool(&self, bytes: &[u8]) {
+        self.write("bin/tool", "");
+        fs::write(self.path("bin/tool"), bytes).unwrap();
+    }
+
+    fn runs_tool(&self, bytes: &[u8]) -> bool {
+        self.install_tool(bytes);
+        self.runs_after_a_start()
+    }
+}
+
+#[test]
+fn nor_does_a_script_on_the_path_whenever_it_is_cut() {
+    let (half, whole) = (&b"half"[..], &b"half and half"[..]);
+    for sample in [None, Some(whole)] {
+        for is_late in [false, true] {
+            let node = Node::sign_tool(sample, &[]);
+            _ = fs::remove_file(node.path("bin/tool"));
+            assert!(!(is_late && node.runs_after_a_start()));
+            assert!(!node.runs_tool(half) && !node.runs_tool(half), "a cut copy runs");
+            assert_eq!(node.runs_tool(whole), sample.is_some());
+            let copy = fs::File::options().append(true).open(node.path("bin/tool")).unwrap();
+            vouches::vouch(&node.settings(), "k", "1").unwrap_err();
+            drop(copy);
+            node.vouch(1);
+            assert!(node.runs_after_a_start());
+            assert!(!node.runs_tool(half), "a second copy is cut");
+            assert!(node.runs_tool(whole));
+        }
+    }
+}
+
+/// It runs itself again, with a `/usr/bin` that nothing else sees.
+#[test]
+fn nor_does_one_among_the_systems_programs() {
+    const TOOL: &str = "/usr/bin/tool";
+    if std::env::var_os("HAS_OWN_USR_BIN").is_none() {
+        let script = "mount -t tmpfs none /usr/bin && HAS_OWN_USR_BIN=1 exec $0 --exact $1";
+        let mut again = std::process::Command::new("unshare");
+        again.args(["-rm", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+        let ran = again.arg("nor_does_one_among_the_systems_programs").output().unwrap();
+        return assert!(String::from_utf8_lossy(&ran.stdout).contains(" 1 passed"), "{ran:?}");
+    }
+    for (copy, runs) in [("half", false), ("half and half", true)] {
+        let node = Node(TempDir::new().unwrap());
+        node.write(TOOL, "half and half");
+        node.sign_command(1, &[TOOL.into()], &[]);
+        node.write(TOOL, copy);
+        assert_eq!(node.runs_after_a_start(), runs, "{copy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cut copy runs")]
+fn known_issue_nor_if_it_is_a_step_that_a_script_finds_on_the_path() {
+    let node = Node::sign_tool(Some(b"half and half"), &[]);
+    let keys =
+        format!("command=['/bin/sh','-c','tool'],environment={{PATH={:?}}}", node.path("bin"));
+    node.sign_kind(&format!("k={{version='1',{keys}}}"), &[]);
+    assert!(!node.runs_tool(b"half"), "a cut copy runs");
+}
+
+#[test]
+fn a_binary_on_the_path_runs_on_nobodys_word_exactly_if_it_is_whole() {
+    let node = Node::sign_tool(None, &[]);
+    for build in ["/bin/sh", "/bin/cat"] {
+        let whole = fs::read(build).unwrap();
+        assert!(node.runs_tool(&whole), "{build}");
+        for cut in [0, 3, 64, 4096, whole.len() / 2, whole.len() - 64, whole.len() - 1] {
+            assert!(!node.runs_tool(&whole[..cut]), "{build} runs when cut at {cut}");
+        }
+        let mut unfilled = whole.clone();
+        unfilled[whole.len() / 2..].fill(0);
+        assert!(!node.runs_tool(&unfilled));
+        assert!(!node.runs_tool(&[&whole[..], b"half an archive"].concat()));
+    }
+}
+
+#[test]
+fn a_script_on_the_path_runs_on_the_authoritys_word_and_after_an_upgrade() {
+    let node = Node::sign_tool(None, &["k"]);
+    assert!(node.runs_tool(b"one") && !node.runs_tool(b"two"));
+    // Release 0.6.0 kept no such list.
+    fs::remove_file(node.vouches().with_extension("whole")).unwrap();
+    assert!(node.runs_after_a_start() && !node.runs_tool(b"three") && node.runs_tool(b"two"));
 }
 
 #[test]
