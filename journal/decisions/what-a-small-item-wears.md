@@ -38,7 +38,7 @@ Release builds. Each cell has the rover and then a lander. The first and third r
   The gain begins once the log has its full 2 MiB after a start.
 - **Padding.** A sync of a file that has grown commits the journal. A backup or a tiny item now mostly falls within the length that the last sync left. The zeros are appended, since a write at an offset could hit what another thread had just written.
   The price is that a file's length tells of missing bytes only to the block. A restored file is found by its times, and then read.
-  At first that reading left out open packs, which only the length had guarded, so a start said nothing of their lost items. A plain `cp` within 2 s of the last commit of a killed node still leaves no sign. Reading such an item fails.
+  At first that reading left out open packs, which only the length had guarded, so a start said nothing of their lost items. It also missed [a plain `cp` within 2 s of a killed node's last commit](../bugs/a-restore-just-after-a-kill.md).
 - **Allocating ahead** spares the bitmap and the group's descriptor. It takes room that the node would have to count, for a twentieth.
 - **Small pages** gain most for tiny items. But one bad sector would take the tables' roots along with the first page, which now costs no record. The landers' figure for 100 kB is probably worse because their logs were still growing.
 

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use corvid_protocol::ids::PackId;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::directory::{self, FORMAT, TALLY};
@@ -89,12 +90,22 @@ pub fn handling(dir: &Path, heap: &BTreeMap<u64, Stat>) -> Handling {
     }
 }
 
-/// The heap's files that were written well after the count: by a transfer that a crash has cut, or by a restore
-/// that left no other sign.
+/// The heap's files that were written after the count: by a node that was then killed, or by a restore that
+/// left no other sign.
 pub fn written_later(dir: &Path, heap: &BTreeMap<u64, Stat>) -> BTreeSet<u64> {
-    let own = directory::small_file(dir, TALLY).metadata().map_or(i64::MAX, |it| it.mtime());
-    let is_later = |file: &Stat| file.written.0 > own.saturating_add_unsigned(TIME_STEP_S);
+    let own = directory::small_file(dir, TALLY).metadata().map(|it| Stat::from(&it).written);
+    let own = own.unwrap_or((i64::MAX, 0));
+    // Where times are whole seconds, an equal one may be later.
+    let is_later = |file: &Stat| file.written > own || file.written == own && own.1 == 0;
     heap.iter().filter(|(_, file)| is_later(file)).map(|(&number, _)| number).collect()
+}
+
+/// Dates the count now, so that what the node has done to the heap since is not [`written_later`].
+pub fn touch(dir: &Path) {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    // Without it, a start only reads more.
+    _ = utimensat(CWD, directory::small_file(dir, TALLY), &times, AtFlags::empty());
 }
 
 /// Whether the count has not been written since its file was made, as in a copy with or without its times.
@@ -135,9 +146,8 @@ impl Tally {
     }
 
     /// Ends a store's being a copy, as soon as these packs are gone. Until then each start must find them.
-    pub fn adopt_without(&mut self, flawed: &[PackId]) -> Result<()> {
+    pub fn adopt_without(&mut self, flawed: &[PackId]) {
         self.flawed.extend(flawed);
-        self.write(self.commits, |_| false)
     }
 
     pub fn write(&mut self, commits: u64, is_gone: impl Fn(&PackId) -> bool) -> Result<()> {

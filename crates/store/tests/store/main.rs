@@ -12,6 +12,7 @@ mod lived;
 mod moves;
 mod open_packs;
 mod packs;
+mod restores;
 mod reuse;
 mod searches;
 mod seccomp;
