@@ -58,6 +58,18 @@ The sentry alone told seven cases apart on Debian's Linux 6.1 for ARM and for x8
 My wrong guess was that a lowered limit could simply be a doubt. No result was wrong, but in a fleet of two rovers the runs differed and all five tasks failed.
 So the first such try of a program on a warden starts again. A program that sets its own `ulimit` still runs twice.
 
+## A hook for `prlimit`
+
+A limit that is lowered and raised again leaves no trace, so only the call itself can tell of it. Linux 7.3's own list of tracepoints still has none for it.
+
+| Option | Verdict |
+| --- | --- |
+| `fentry` at `security_task_setrlimit`, which is given the process and the limit | Tried, with an empty program. The kernel at hand refused it to root with `EPERM`, though it takes the sentry. So nothing could be built on it or tested. From memory, a function also takes only 38 such programs, and each slot would need one. |
+| `sys_enter` | Argued. Every call on the machine would run one program for each slot. |
+| Deny the call | Argued. No filter of the task's binds an outsider, and root may set any process's limits. |
+
+So it stays open, though a system could avoid it. `a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen` shows it.
+
 ## What is left
 
 - One run no longer catches a flipped bit or a passing read error by chance. Spot checks would.
@@ -65,7 +77,7 @@ So the first such try of a program on a warden starts again. A program that sets
 - If every try is disturbed, only the node's log names the signal. `logs` says that the node could not carry the run out.
 - Without a sentry nothing sees a step's short pause, which the tracer often did. So there a kind with `checks_writes` is sure only if it is one process or `suspendable`.
   A stop cuts a blocked write short without an error, so checking errors does not cover it. And only a parent or a tracer is told of a stop or a kill, unless the node has rights: the process connector tells of no stop,
-  and of ends only in the machine's first namespaces (from memory). So the same kill in both runs also goes unseen.
+  and of ends only in the machine's first namespaces (from memory). So the same kill in both runs also goes unseen, as `without_a_sentry_two_runs_agree_in_which_the_same_step_is_killed` shows.
 - A task's own `SIGSTOP` passed for a pause there. Now a try with a stopped step starts again with its stopping signals held up, and only the steps that it stopped itself may stand still.
   An outsider's pause of such a step goes unseen. To take any stop for a mere doubt would let `cpulimit` cut both runs alike.
 - The runner did not shrink. The sentry is 545 lines where the tracer was about 510, and the count of held calls and the rule for `/tmp` add more than they replace.

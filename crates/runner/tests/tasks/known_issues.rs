@@ -8,7 +8,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
 use crate::disks::{on_a_small_disk, sender};
-use crate::pauses::{pause, with_unfound_step};
+use crate::pauses::{pause, with_killed_step, with_unfound_step};
 use crate::refusals::{NO_NAMESPACES, refuse_listeners};
 use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
 use crate::watching::with_restored_limit;
@@ -33,6 +33,16 @@ pub async fn without_a_sentry_a_step_that_no_check_finds_is_paused_unseen() {
 pub async fn paused_unseen() {
     let paused = with_unfound_step(async |_, step| pause(step, Duration::ZERO).await);
     assert_eq!(plain(paused.await), b"step\nlast\n", "this is no longer a known issue");
+}
+
+pub async fn without_a_sentry_two_runs_agree_in_which_the_same_step_is_killed() {
+    play("killed-twice", "true");
+}
+
+pub async fn killed_twice() {
+    for _ in ["the first run", "the one that confirms it"] {
+        assert_eq!(plain(with_killed_step().await), b"last\n", "this is no longer a known issue");
+    }
 }
 
 pub async fn without_the_sandbox_descendants_survive_warden_and_keeper_together() {

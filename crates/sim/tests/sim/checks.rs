@@ -377,3 +377,15 @@ fn a_stuck_bit_is_found_on_a_node_whose_runs_are_unsure() {
     world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
     await_verdict(&mut world, SOL).unwrap();
 }
+
+/// Three runs in ten are cut, so some tasks have one such run and then two that agree.
+#[test]
+#[should_panic(expected = "but its inputs give")]
+fn known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_flagged_task() {
+    let options = Options { unsure: [("rover-1".into(), 0.3)].into(), ..Options::default() };
+    let plan = tasks("t", 40, &format!("{ONE_OUTPUT}\nnodes = ['rover-1']"));
+    let mut world = linked(script().submit("lander-1", &plan), options);
+    world.inject(BAD, FaultKind::StuckBit { share: 1.0, lasting: 9 * SOL });
+    world.run_until(6 * HOUR).unwrap();
+    audited(world);
+}

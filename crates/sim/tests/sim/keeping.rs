@@ -428,7 +428,33 @@ fn rovers_that_meet_nobody_take_all_that_their_disks_hold() {
     assert_eq!(refused_in_a_long_cut(false), 0);
 }
 
+/// Two rovers have 40 frames each, the same, and then a contact with a lander each that has time for
+/// about half. Gives how many frames crossed to both landers, and to neither.
+fn sent_twice_and_never() -> Result<[usize; 2], Box<dyn std::error::Error>> {
+    let mut world = Script::new().rovers(2, "64 GB").landers(2).start();
+    let [one, two, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    world.connect(one, two, FAST);
+    (0..40).try_for_each(|k| world.put_now(one, &format!("raw/{k}"), 100 * MB))?;
+    world.run_for(2 * HOUR)?;
+    world.cut(one, two);
+    world.connect(one, near, FAST);
+    world.connect(two, far, FAST);
+    world.run_for(7 * MINUTE)?;
+    let has = |node, k| world.node(node).is_some_and(|it| it.locate(&format!("raw/{k}")).is_some());
+    let on = |count| {
+        (0..40).filter(|&k| [near, far].iter().filter(|&&it| has(it, k)).count() == count).count()
+    };
+    Ok([on(2), on(0)])
+}
+
 mod known_issues {
+    #[test]
+    #[should_panic(expected = "crossed twice")]
+    fn two_keepers_whose_links_are_short_send_different_frames() {
+        let [twice, never] = super::sent_twice_and_never().unwrap();
+        assert!(twice.min(never) <= 4, "{twice} crossed twice while {never} waited");
+    }
+
     #[test]
     #[should_panic(expected = "second copies took the room")]
     fn a_team_takes_all_the_raw_data_that_one_copy_would_fit() {

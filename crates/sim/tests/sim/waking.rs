@@ -206,3 +206,37 @@ fn a_rovers_stowed_data_leaves_by_priority() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "less urgent data goes first")]
+fn known_issue_so_it_does_on_a_link_that_carries_thousands_of_items_a_second() {
+    const EACH: u64 = 60_000;
+    let mut world = Script::new().rovers(1, "64 GB").landers(1).start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    for (priority, i) in [9, 2].into_iter().flat_map(|it| (0..EACH).map(move |i| (it, i))) {
+        let (at, name) = (world.now(), format!("raw/{priority}/{i}"));
+        world.put(RawItem { at, node: rover, name, size: 100, priority }).unwrap();
+        if i % 1000 == 999 {
+            world.run_for(10 * SECOND).unwrap();
+        }
+    }
+    world.connect(rover, lander, FAST);
+    for _ in 0..120 {
+        world.run_for(SECOND).unwrap();
+        let usage = look(&world, lander).catalog().usage("raw/");
+        let [urgent, other] =
+            [9, 2].map(|it| usage.get(&format!("raw/{it}/")).map_or(0, |it| it.0));
+        assert!(urgent == EACH || other == 0, "less urgent data goes first");
+    }
+}
+
+#[test]
+#[should_panic(expected = "all of the prefix is in memory")]
+fn known_issue_a_rover_answers_a_seal_of_its_backlog_with_a_part_in_memory_at_a_time() {
+    let mut world = overflowing().unwrap();
+    let [rover] = world.ids(["rover-1"]);
+    let seal = Command::SealCounted { prefix: "raw/".into(), count: 2 * ITEMS as u32 };
+    world.command(rover, seal).expect_err("no seal has so many names");
+    let most = peak(&mut world, &[rover], 10 * MINUTE).unwrap();
+    assert!(most < 150_000, "all of the prefix is in memory");
+}
