@@ -436,6 +436,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
+- [A restore just after a kill](bugs/a-restore-just-after-a-kill.md)
 - [A restore of the whole folder went unnoticed](bugs/restored-keys-seal-short.md)
 - [A restore revives released data](bugs/restore-revives-released-data.md)
 - [A restored backup counted a hollow pack as a copy](bugs/live-backup-keeps-hollow-copy.md)
