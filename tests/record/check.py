@@ -14,6 +14,7 @@ from typing import Any
 
 import tokens
 from aliases import Json, Violations
+from nodes import sha
 
 LOSSES = ("wipe", "rollback", "rot", "destroy")
 RANDOM = ("noise", "coin", "multicoin", "multinoise", "coinscore")
@@ -207,8 +208,10 @@ class Record:
                 if any(n.startswith(e["prefix"]) for n in self.lineage(each))
             )
 
+        # `wrong_results_flagged` judges the flags of that kind.
+        kinds = RANDOM + ("tally",) * bool(self.begin.get("bad"))
         return short(name) or any(
-            self.clashed(each) or self.task.get(each, {}).get("kind") in RANDOM for each in self.lineage(name)
+            self.clashed(each) or self.task.get(each, {}).get("kind") in kinds for each in self.lineage(name)
         )
 
     def withdrawals(self, name: str) -> list[Json]:
@@ -1217,6 +1220,72 @@ def answers_last(r: Record) -> Violations:
         for key, count in copies["first"].items():
             if copies[stage][key] < min(count, 2) and not r.released(plain(key.removeprefix("read "))):
                 yield f"{key}: answered by {copies[stage][key]} nodes when {stage}"
+
+
+@check
+def one_run_suffices(r: Record) -> Violations:
+    for event in r.ops["once"]:
+        if not r.lost(event["node"], event["t0"]):
+            r.cases["single runs"] += 1
+            if r.ends(event["name"]) != {"accepted"}:
+                yield f"{event['name']}: needs one run on {event['node']}, and ends {r.ends(event['name'])}"
+
+
+@check
+def wrong_results_flagged(r: Record) -> Violations:
+    """All that a bad rover has spoilt ends flagged everywhere. No task is flagged of which every run was right."""
+    for name, task in r.task.items() if r.begin.get("bad") else []:
+        if task["kind"] == "tally" and (digests := accepted(r, name)):
+            right = "".join(f"{line}\n" for line in (name, sha(b""), final_bytes(r, task["inputs"][0])))
+            flags = {row[1] for row in r.last_state[name].values()}
+            wrong = digests != {sha(right.encode())}
+            r.cases["wrong results" if wrong else "right results"] += 1
+            if wrong and flags != {True}:
+                yield f"{name}: was accepted with wrong bytes, and ends as {r.last_state[name]}"
+            if True in flags and {seen[SHA] for _, seen in r.contents(name)} == {sha(right.encode())}:
+                yield f"{name}: is flagged, though no node has other bytes than the right ones"
+
+
+@check
+def right_node_blamed(r: Record) -> Violations:
+    for event in filter(lambda event: "got" in event, r.ops["trust"]):
+        blamed = sorted(node for node, trust in event["got"].items() if trust and trust["faulty"])
+        if blamed != r.begin.get("bad", []):
+            yield f"{event['node']} blames {blamed}, and the bad nodes are {r.begin.get('bad', [])}"
+
+
+def is_owed(r: Record, key: str) -> bool:
+    """Whether a key of what a node has stored must stay. Released data need not."""
+    what, name = key.split()[:2]
+    return what != "data" or not r.released(plain(name))
+
+
+@check
+def upgrade_keeps_all(r: Record) -> Violations:
+    for op in ("stored", "files"):
+        said = {(event["node"], event["stage"]): event.get("got") for event in r.ops[op]}
+        for node in sorted({node for node, _ in said}):
+            before, after = said.get((node, "before")), said.get((node, "after"))
+            if before is None or after is None:
+                yield f"{node} gave no answer around its upgrade"
+                continue
+            for key in filter(lambda key: is_owed(r, key), before):
+                r.cases[f"upgraded {key.split()[0]}"] += 1
+                if after.get(key) != before[key]:
+                    yield f"{key}: was {before[key]} on {node}, and is {after.get(key)} after its upgrade"
+
+
+@check
+def third_copies_survive(r: Record) -> Violations:
+    for event in r.ops["two_losses"]:
+        if not event["whole"]:
+            yield f"{event['node']} never said that all data has a third copy: {event['said']}"
+            continue
+        had = Counter(item for got in event["before"].values() for item in got.items() if item[0].startswith("data "))
+        for key, digest in filter(lambda item: is_owed(r, item[0]), had):
+            r.cases["third copies"] += 1
+            if not any(got.get(key) == digest for got in event["left"].values()):
+                yield f"{key}: was on {had[key, digest]} landers or archives, and is on none after {event['nodes']} are lost"
 
 
 @check

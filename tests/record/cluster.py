@@ -11,7 +11,7 @@ import signal
 import subprocess
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
 
@@ -41,6 +41,13 @@ done
 )
 KINDS = {
     **PLAIN_KINDS,
+    "piped": 'echo "$CORVID_TASK"; sleep 1.5 && sha256sum /dev/null "$@" | cut -c1-64; exit 0',
+    # Only a bad rover can read the file, which has the share of 256 that it spoils, and whether it does so at random.
+    "tally": BASE
+    + """
+read share how < "$FAULT" || exit 0
+if [ $how = stuck ]; then n=$(echo "$CORVID_TASK" | cksum); else n=$(od -An -N4 -tu4 /dev/urandom); fi
+set -- $n; [ $(($1 % 256)) -ge $share ] || { echo pad; echo $1; }""",
     "long": "sleep 3; " + BASE,
     "arg": 'sleep 0.3; echo "$CORVID_TASK"; echo "$0"; ' + HASHES,
     "multi": FOLDER,
@@ -79,12 +86,16 @@ class Cluster(Nodes):
         delay: float = 0,
         scrub: int = 621425,
         checked: Iterable[str] = (),
+        previous: Path | None = None,
+        bad: Mapping[str, str] = {},
     ) -> None:
         """`nodes` maps each name, which starts with its role, to its keys in the fleet file.
 
         Pairs in `letters` write to each other, those in `unlinked` never meet, and all others hold sessions.
         With `mounts`, each node's folder is a small file system of its own, which takes root.
-        The kinds in `checked` have `checks_writes`, so that one run of them is enough.
+        The kinds in `checked` have `checks_writes`, so that one run of them is enough on any node.
+        With `previous`, that program makes the fleet, and each node runs it until its upgrade.
+        `bad` maps a node that runs the kind `tally` wrongly to its fault.
         """
         super().__init__(corvid, Path(folder).resolve(), "nodes", rate, delay)
         self.nodes, self.names, self.scale = nodes, list(nodes), scale
@@ -97,7 +108,8 @@ class Cluster(Nodes):
             and not mounts
         )
         self.scrub, self._offset, self.usual_scale = scrub, 0, scale
-        self.checked = set(checked)
+        self.checked, self.bad = set(checked), bad
+        self.programs = dict.fromkeys([*nodes, *NEWCOMERS], str(previous)) if previous else {}
         self.letters = {frozenset(pair) for pair in letters}
         self.sessions = (
             set(map(frozenset, itertools.combinations(nodes, 2))) - self.letters - set(map(frozenset, unlinked))
@@ -143,6 +155,10 @@ class Cluster(Nodes):
         path = self.home(name) / "node.toml"
         head = re.split(r"(?m)^(?:listen = |radios = |\[api\])", path.read_text())[0]
         self.epoch = datetime.fromisoformat(tomllib.loads(head)["mission_epoch"]).timestamp()
+        if name in self.bad:
+            (self.dir / "fault").mkdir()
+            (self.dir / "fault" / "tally").write_text(self.bad[name] + "\n")
+            head += f'readable = ["{self.dir}/fault"]\n'
         head += f'listen = "127.0.0.1:{self._listen[name]}"\n[api]\nlisten = "127.0.0.1:{self.api[name]}"\ncredential = "credential"\n[peers]\n'
         head += "".join(f'{b} = "127.0.0.1:{port}"\n' for (a, b), port in self._routes.items() if a == name)
         head += "".join(
@@ -178,6 +194,7 @@ class Cluster(Nodes):
             text += {
                 "bundled": f'version = "{self.version}"\nbundle = ["./app"]\n',
                 "long": "suspendable = true\n",
+                "tally": f'environment = {{ FAULT = "{self.dir}/fault/tally" }}\n',
             }.get(kind, "")
         (self.dir / "app" / "main.sh").write_text(
             f'echo "$CORVID_TASK"; sleep 1; echo v{self.version}-$(cat "${{0%/*}}/table"); {HASHES}\n'
@@ -186,7 +203,7 @@ class Cluster(Nodes):
         (self.dir / "fleet.toml").write_text(text)
         # With --radio the signed file has no addresses, so no node dials a port that is not this run's.
         subprocess.run(
-            [self.corvid, "init", "fleet.toml", "--dir", "fleet", "--radio"],
+            [next(iter(self.programs.values()), self.corvid), "init", "fleet.toml", "--dir", "fleet", "--radio"],
             cwd=self.dir,
             check=True,
             capture_output=True,
@@ -218,6 +235,22 @@ class Cluster(Nodes):
             process.kill()
             process.wait()
         return ended
+
+    def upgrade(self, name: str, interruptions: int, rng: random.Random) -> None:
+        """Gives a stopped node the new program, and kills its first starts."""
+        del self.programs[name]
+        for _ in range(interruptions):
+            with subprocess.Popen([self.corvid, "node", self.home(name)], stderr=subprocess.DEVNULL) as process:
+                time.sleep(rng.uniform(0.01, 0.3))
+                process.kill()
+
+    def descendants(self, name: str) -> list[int]:
+        found = [self.processes[name].pid] if name in self.processes else []
+        for pid in found:
+            with contextlib.suppress(OSError):
+                for path in Path(f"/proc/{pid}/task").glob("*/children"):
+                    found += map(int, path.read_text().split())
+        return found[1:]
 
     def pause(self, name: str, paused: bool = True) -> None:
         if name in self.processes:

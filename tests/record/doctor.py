@@ -8,6 +8,7 @@ from typing import Any
 
 import check
 from aliases import Json
+from nodes import sha
 
 NODES = ["lander-1", "rover-1"]
 Events = dict[object, Json]
@@ -282,6 +283,34 @@ def leap(scale: int) -> Forgery:
     return lambda e: (early_repeat(e), add(event("scale", 5.2, scale=scale), event("scale", 5.7, scale=1))(e))
 
 
+def tallied(wrong: bool, flagged: bool) -> Forgery:
+    def forge(e: Events) -> None:
+        digest = "A" if wrong else sha(f"a\n{sha(b'')}\nR\n".encode())
+        e["begin"]["bad"], e["submit"]["plan"]["tasks"][0]["kind"], e["text A"]["sha"] = ["rover-1"], "tally", digest
+        for n in range(2):
+            e[f"read{n}"]["got"]["a"] = seen(digest)
+        end_as(e, "a", "accepted", flagged)
+
+    return forge
+
+
+def blames(node: str) -> Forgery:
+    return lambda e: (e["begin"].update(bad=["rover-1"]), add(event("trust", 51, got={node: {"faulty": True}}))(e))
+
+
+def upgraded(op: str, before: Json, after: Json) -> Forgery:
+    return add(event(op, 5, stage="before", got=before), event(op, 6, stage="after", got=after))
+
+
+def two_losses(digest: str, whole: bool = True) -> Forgery:
+    before, left = {"lander-2": {"data raw/0 hR": "R"}}, {"lander-1": {"data raw/0 hR": digest}}
+    return add(event("two_losses", 60, nodes=["lander-2", "lander-3"], said={}, whole=whole, before=before, left=left))
+
+
+def once(state: str) -> Forgery:
+    return lambda e: add(event("once", 5, name="b"))(end_as(e, "b", state))
+
+
 # For these checks, a sound addition to the record and one that differs from it in one value.
 PAIRS = {
     "two_copies_throughout": [add(event("census", 10, names=3, short=short)) for short in ({}, {"raw/0": ["rover-1"]})],
@@ -315,10 +344,18 @@ PAIRS = {
         for at in (7, 5)
     ],
     "earlier_use_met": [add(event("owed", 5, nodes=NODES, data=[name])) for name in ("raw/0", "raw/1")],
+    "one_run_suffices": [once("accepted"), once("saved")],
+    "wrong_results_flagged": [tallied(True, True), tallied(True, False)],
+    "right_node_blamed": [blames("rover-1"), blames("lander-1")],
+    "upgrade_keeps_all": [upgraded("stored", {"data raw/0 hR": "R"}, {"data raw/0 hR": digest}) for digest in "RX"],
+    "third_copies_survive": [two_losses("R"), two_losses("X")],
     "load_ran_whole": [add(), add(event("crash", 5, text="KeyError"))],
 }
 # More such pairs, for checks that have several rules.
 RULES = {
+    ("wrong_results_flagged", "a right one"): [tallied(False, False), tallied(False, True)],
+    ("upgrade_keeps_all", "a plan's id"): [upgraded("files", {"file p": True}, it) for it in ({"file p": True}, {})],
+    ("third_copies_survive", "none are made"): [two_losses("R"), two_losses("R", whole=False)],
     ("empty_is_true", "it flips"): [emptiness(False, False), emptiness(True, False)],
     ("crossed_orders_settle", "no version lives"): [replaced("accepted"), replaced("cancelled")],
     ("crossed_orders_settle", "two live"): [replaced("cancelled", "accepted"), replaced("accepted", "accepted")],

@@ -80,6 +80,7 @@ class Load(ABC):
             threading.Event(),
         )
         self.plans: list[str] = []
+        self.files: list[Json] = []
         self.names: list[str] = []
         self.public: list[str] = []
         self.hot: list[str] = []
@@ -160,6 +161,7 @@ class Load(ABC):
         got = self.insist("submit", node, lambda: self.c.submit(node, plan), plan=plan)
         if got and "repeat" not in more:
             self.plans.append(got["plan"])
+            self.files.append(plan)
             self.names += [each["name"] for each in tasks]
         return str(got["plan"]) if got else ""
 
@@ -751,6 +753,7 @@ class Load(ABC):
             node,
             lambda: {**self.c.get(node, "usage")["answer"], "folders": None},
         )
+        self.call("trust", node, lambda: {row["node"]: row.get("trust") for row in self.c.get(node, "nodes")["answer"]})
         self.call("flags", node, lambda: self.c.rows(node, "flags", limit=7))
 
     def run(self, seconds: float, calm: float) -> None:
@@ -761,6 +764,7 @@ class Load(ABC):
             scale=self.c.scale,
             roomy=self.c.roomy,
             keys=self.c.nodes,
+            bad=list(self.c.bad),
             letters=list(map(sorted, self.c.letters)),
             sessions=list(map(sorted, self.c.sessions)),
         )
@@ -802,7 +806,7 @@ class Load(ABC):
             time.sleep(3)
             now = [
                 [
-                    plan["counts"]
+                    [plan["counts"], plan["flagged"], plan["in_doubt"]]
                     for plan in (self.quietly(lambda: self.c.get(node, "plans")) or {"answer": []})["answer"]
                 ]
                 for node in self.live

@@ -13,14 +13,12 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import check
-from ageing import Ageing
 from aliases import Json, Pair
 from cluster import KINDS, Cluster
-from crossings import STORIES
-from faults import FAULTS
+from ordeals import FAULTS, STORIES, Ordeals
 
 CHECKED = {"random": check.RANDOM, "all": tuple(KINDS), "none": ()}
-ON_REQUEST = ("twin",)
+ON_REQUEST = ("twin", "survey")
 
 
 def chosen(table: Mapping[str, float], text: str) -> dict[str, float]:
@@ -128,6 +126,17 @@ def main() -> int:
         help="in mission seconds; the fault `silent_rot` needs under 30 real seconds",
     )
     parser.add_argument(
+        "--previous",
+        type=lambda path: Path(path).resolve(),
+        help="the program of an earlier release, from which the fleet is upgraded after a third of the load",
+    )
+    parser.add_argument(
+        "--bad-rover", choices=["wavers", "stuck"], help="how rover-2 spoils results of the story `survey`"
+    )
+    parser.add_argument("--spoils", type=float, default=0.3, help="the share of them that it spoils")
+    ending = parser.add_mutually_exclusive_group()
+    ending.add_argument("--two-losses", action="store_true", help="at the end, wipes two landers or archives at once")
+    ending.add_argument(
         "--age",
         type=float,
         default=0,
@@ -140,9 +149,9 @@ def main() -> int:
     )
     parser.add_argument(
         "--checks-writes",
-        default="random",
+        default="none",
         choices=list(CHECKED),
-        help="the kinds of which one run is enough; a kind with random bytes is seldom accepted otherwise",
+        help="the kinds that have checks_writes; on unsure nodes, a kind with random bytes is seldom accepted otherwise",
     )
     parser.add_argument("--stories", default="all", help=",".join(STORIES))
     parser.add_argument("--faults", default="all", help="none, or some of " + ",".join(FAULTS))
@@ -168,9 +177,11 @@ def main() -> int:
         delay=args.delay / args.scale,
         scrub=args.scrub,
         checked=CHECKED[args.checks_writes],
+        previous=args.previous,
+        bad={"rover-2": f"{round(args.spoils * 256)} {args.bad_rover}"} if args.bad_rover else {},
     )
     try:
-        work = Ageing(
+        work = Ordeals(
             cluster,
             folder / "record.jsonl",
             args.seed,
@@ -180,9 +191,12 @@ def main() -> int:
             args.pace,
             args.gaze,
         )
+        work.upgrade_after = args.seconds / 3
         work.run(args.seconds, args.calm)
         if args.age:
             work.age(args.age, args.calm)
+        elif args.two_losses:
+            work.lose_two(args.calm)
         print("recorded", flush=True)
         try:
             return check.report(folder / "record.jsonl")
