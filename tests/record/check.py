@@ -1269,7 +1269,9 @@ def upgrade_keeps_all(r: Record) -> Violations:
             if before is None or after is None:
                 yield f"{node} gave no answer around its upgrade"
                 continue
-            for key in filter(lambda key: is_owed(r, key), before):
+            # A rover deletes the results that it has carried for others after some hours.
+            gone = {"cached", *before.get("cached", [])} - (after.keys() - {"cached"})
+            for key in [key for key in before if key not in gone and is_owed(r, key)]:
                 r.cases[f"upgraded {key.split()[0]}"] += 1
                 if after.get(key) != before[key]:
                     yield f"{key}: was {before[key]} on {node}, and is {after.get(key)} after its upgrade"

@@ -355,6 +355,9 @@ PAIRS = {
 RULES = {
     ("wrong_results_flagged", "a right one"): [tallied(False, False), tallied(False, True)],
     ("upgrade_keeps_all", "a plan's id"): [upgraded("files", {"file p": True}, it) for it in ({"file p": True}, {})],
+    ("upgrade_keeps_all", "no cache"): [
+        upgraded("stored", {"data a hA": "A", "cached": cached}, {}) for cached in (["data a hA"], [])
+    ],
     ("third_copies_survive", "none are made"): [two_losses("R"), two_losses("R", whole=False)],
     ("empty_is_true", "it flips"): [emptiness(False, False), emptiness(True, False)],
     ("crossed_orders_settle", "no version lives"): [replaced("accepted"), replaced("cancelled")],
