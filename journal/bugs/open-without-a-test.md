@@ -2,7 +2,6 @@
 
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
-- **[A sole host with a stuck bit](sole-host-with-a-stuck-bit.md)** can have wrong bytes accepted for a flagged task.
 - **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
@@ -11,10 +10,8 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
-- **[An old file that is copied into a killed node's `bytes/`](../decisions/what-a-small-item-wears.md#options)** within 2 s of its last commit is not noticed by the start, if it is less than a block behind. A read, the scrub and `fsck` find it.
 - **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit, or two stuck rovers with one accuser, gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
-- **`is_the_systems` in the daemon's `vouches.rs` goes by a path's text,** so `/usr/bin/../../tmp/x` vouches for itself.
 
 These are costs and gaps in the checks:
 

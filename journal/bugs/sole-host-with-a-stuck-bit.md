@@ -8,4 +8,10 @@ those are accepted. The task stays flagged, but the audit excuses no node that a
 **Why it is open.** No other node may run the task, so nothing can tell those bytes from right ones. Refusing them would fail every task of a sole host after one
 disturbed run. The audit's rule was left as it is, so such a seed fails.
 
-**No test.** Seed 2040001026 showed it before the swarm also drew operators' rulings. Two scripted attempts with three rovers did not, probably since another node flagged the task than accepted it.
+**Tried: a node may not outvote itself** (`TRY_SOLE` in [the patch](open-wrong-results.patch), on d3bf1e80). No flagged task then has wrong bytes accepted. But a sound sole host with three runs in ten cut
+had 20 of 40 tasks accepted in six hours, where it has all 40 now. And the stuck one still has the wrong bytes of its undisturbed tasks accepted, which is [a limit of the checks](../decisions/checks.md#limits).
+
+**No system can both finish such a task and be right.** In one history the host is sound and the program gives X. In the other the program gives Y, and a stuck bit makes X of it. In both, one run is cut and all others give X,
+and no other node may run it. So every node sees the same, and must accept X in both or in neither. Neither means that one disturbed run fails a task for good, though the same bytes would have been accepted without it.
+
+**Test.** `known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_flagged_task`, in crates/sim/tests/sim/checks.rs. Of 40 tasks, 14 show it.

@@ -58,5 +58,10 @@ So each rank can add up to 20,000 for a while. A pack that loses a keeper after 
 - A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.
 - Results, pinned copies and the packs under a prefix that is being sealed are not bounded by this.
 
+Two `known_issue_` tests in crates/sim/tests/sim/waking.rs show the fast link and the seal. [Two switches](../bugs/open-wrong-results.patch) were tried on them, on d3bf1e80:
+
+- With turns of waking 20 times as often (`TRY_FAST`), less urgent data still went first. So the rate is not the only cause. The link would have to wait for what is stowed.
+- A seal that wakes the packs of only 20,001 names (`TRY_SEAL`) passes its test, since a longer one is refused anyway. It was not taken, because results and second copies count among those names, and a seal could then leave out raw data.
+
 **A wrong guess:** that the names of a backlog which has outlasted the `silence` could be compared all at once, as they were in memory. That read every manifest in one step, of over a minute.
 Now 256 packs join in each look.

@@ -89,3 +89,16 @@ Shuffling stays because Fisher's test assumes it. No test fails without it.
 - One difference costs each node up to some hundred checks, which was 20 to 45% of slot time in five-node fleets with 4,400 to 6,000 tasks.
 - A varying kind cannot be checked, so a faulty node's results of it are all flagged.
 - A faulty node that is cut off for 12 hours after its verdict is known gets right results flagged too.
+
+### Attempts at three of those
+
+The switches are in [a patch](../bugs/open-wrong-results.patch) on d3bf1e80. Each was run on the 19 tests of `checks.rs`, and not in the swarm or at full size.
+
+| Limit, and its test | Tried | What happened |
+| --- | --- | --- |
+| `a_stuck_bit_is_found_on_a_node_whose_runs_are_unsure` | Others check a node though it has made no check itself (`TRY_UNSURE`) | No test changed, and there was still no verdict in a sol. What else holds it back was not traced. A system could avoid this one |
+| `two_faulty_nodes_of_five_are_found` | A kind varies only if it does on over half of the like nodes (`TRY_MOST`) | A verdict came, and no other test changed. It is the next thing to measure. It only moves the limit to half, and a kind that seldom varies would take longer to be named, while its nodes can be blamed |
+| `a_host_s_name_in_one_rover_s_tasks_does_no_harm` | A stuck bit needs two accusers, as [above](#what-else-was-tried) | With one lander, no stuck bit was then found |
+
+The last cannot be avoided where only that rover and one other node may run its tasks, as in the test. In one history the rover has a stuck bit that just those tasks meet. In the other, just those tasks print the host's name.
+In both, each of the two repeats its own bytes, they differ on those tasks, and they agree on all others. A rule that finds the first blames the second. Where a third node may run them, it could be asked, and that part is a bug.

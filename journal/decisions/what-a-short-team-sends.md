@@ -81,3 +81,4 @@ None of these refused a frame.
 
 Rovers still refuse frames where the bound needs none. Results take a twentieth of the links, and could be spared them only by running every mesh beyond the team, in time.
 Before there is a runway, both keepers take their backlog in the same order, and send about 20 GB twice. An order for each link was not tried there, since it changes every regime.
+`two_keepers_whose_links_are_short_send_different_frames`, in crates/sim/tests/sim/keeping.rs, is expected to fail by that: 20 of 40 frames cross twice while 20 wait.
