@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::context::SLOWEST_TEMPO;
-use super::plans::Known;
+use super::directory::Known;
 use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::{BatchId, Ledger};
@@ -70,11 +70,7 @@ impl Node {
             slowest = slowest.min(slowest_tempo(known, now));
         }
         self.cx.effort.reviewed_runs += runs as u64;
-        self.cx.pace.rest_from_runs(if self.transport.contacts().well_connected {
-            0
-        } else {
-            runs
-        });
+        self.cx.pace.rest_from_runs(if self.neighbours.contacts.well_connected { 0 } else { runs });
         self.cx.pace.limit_rest(slowest);
     }
 
@@ -116,7 +112,7 @@ impl Node {
     fn pace_at(&mut self, tempo: Millis) {
         self.cx.pace.set_tempo(
             tempo,
-            self.transport.contacts().well_connected.then_some(self.transport.peers().len()),
+            self.neighbours.contacts.well_connected.then_some(self.neighbours.peers.len()),
         );
     }
 }

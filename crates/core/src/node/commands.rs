@@ -50,7 +50,7 @@ impl Node {
         let mut reply = Reply::Done;
         match command {
             Command::Put { name, bytes, blob, priority, attributes } => {
-                self.storage_mut().put(name, bytes, blob, priority, attributes)?;
+                self.names_mut().put(name, bytes, blob, priority, attributes)?;
             }
             Command::ExpectPuts(bytes) => {
                 let bytes = self.cx.full_size(bytes);

@@ -4,15 +4,14 @@
 use std::collections::BTreeSet;
 
 use super::Node;
+use super::directory::OLD;
 use crate::fleet::Role;
 use crate::ids::StartId;
 use crate::io::Write;
 use crate::ledger::Shard;
 use crate::ledger::copies::PackCell;
-use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
+use crate::time::{HOUR, MINUTE, Millis, SECOND};
 
-/// Plans and relayed results are left alone until they are this old.
-pub const OLD: Millis = 2 * SOL;
 /// A node clears up at its start, and then this many times in the age at which work is filed. What
 /// it files or folds has not changed since the time before.
 const CLEARINGS_AN_AGE: u64 = 4;

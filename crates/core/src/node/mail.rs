@@ -119,7 +119,7 @@ impl Node {
 
     /// What a correspondent is sent. `None` is everything.
     pub fn scope_of(&self, reader: NodeId) -> Option<Box<Scope>> {
-        self.transport.scope_of(&self.cx, reader)
+        self.neighbours.scope_of(&self.cx, reader)
     }
 
     /// The tokens that a correspondent has said that it takes. In a fleet of one basin, those are all.
@@ -133,11 +133,11 @@ impl Node {
 
     /// The number of the last delta of its state that this start has cut for that node.
     pub fn delta_for(&self, reader: NodeId) -> u64 {
-        self.transport.correspondents().get(&reader).map_or(0, |it| it.deltas.latest().0)
+        self.neighbours.correspondents.get(&reader).map_or(0, |it| it.deltas.latest().0)
     }
 
     /// The number of the last delta of that start which this node has merged whole.
     pub fn delta_of(&self, writer: StartId) -> u64 {
-        self.transport.correspondents().get(&writer.node).map_or(0, |it| it.reading.level(writer))
+        self.neighbours.correspondents.get(&writer.node).map_or(0, |it| it.reading.level(writer))
     }
 }

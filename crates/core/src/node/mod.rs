@@ -1,7 +1,7 @@
 //! One node's state machine.
 //!
-//! A node is six components and the context that they share. Each component owns its state, and
-//! `access` says what else it may touch. [`Node`] itself only decides which of them acts next.
+//! A node is six components, above the tables and the context that they share. Each uses only the
+//! layers below it, in the order that `tests/layers.rs` keeps. [`Node`] only decides which acts next.
 //!
 //! Everything that a node learns or decides becomes a change of its [`Ledger`], and each component
 //! reacts to the changes that concern it. So a fact has the same effect whether it was made here,
@@ -13,12 +13,15 @@ mod chores;
 mod commands;
 mod compaction;
 mod context;
+mod demand;
+mod directory;
 mod dispatch;
 mod files;
 pub mod inspect;
 mod kinds;
 mod mail;
 mod names;
+mod neighbours;
 mod plans;
 mod polling;
 mod recovery;
@@ -26,10 +29,10 @@ mod retirement;
 mod salvage;
 mod seeking;
 mod sessions;
+mod shelf;
 mod signals;
 mod storage;
 mod submit;
-mod summary;
 mod transport;
 mod upgrade;
 mod work;
@@ -37,20 +40,23 @@ mod work;
 use std::collections::BTreeSet;
 
 use self::acceptance::Acceptance;
-use self::context::Context;
+use self::context::{Context, Effort};
+use self::demand::{Agenda, Requests, Slots};
+use self::directory::Directory;
 use self::names::Names;
-use self::plans::Plans;
+use self::neighbours::Neighbours;
+pub use self::shelf::logged_task;
 pub use self::storage::Shortage;
 use self::storage::Storage;
 pub use self::submit::Submission;
 use self::transport::Transport;
-pub use self::work::logged_task;
 use self::work::{End, Work};
 use crate::ids::{NodeId, PackId, PlanId, StartId};
 use crate::io::{Boot, Event};
 use crate::ledger::Ledger;
 pub use crate::ledger::TokenSnapshot;
 use crate::ledger::decrees::FileId;
+use crate::ledger::undoing::OrderId;
 use crate::pack::{Extent, Item};
 use crate::policy::Policy;
 use crate::record::Record;
@@ -58,8 +64,12 @@ use crate::time::Millis;
 
 pub struct Node {
     cx: Context,
+    plans: Directory,
+    requests: Requests,
+    agenda: Agenda,
+    slots: Slots,
+    neighbours: Neighbours,
     storage: Storage,
-    plans: Plans,
     names: Names,
     acceptance: Acceptance,
     work: Work,
@@ -76,7 +86,11 @@ impl Node {
         let cx = Context::new(boot, policy);
         let mut node = Self {
             storage,
-            plans: Plans::new(&cx),
+            plans: Directory::new(&cx),
+            requests: Requests::default(),
+            agenda: Agenda::default(),
+            slots: Slots::default(),
+            neighbours: Neighbours::default(),
             names,
             acceptance: Acceptance::default(),
             work: Work::default(),
@@ -214,5 +228,14 @@ impl Node {
     /// Whether the results still to come for this node's plans are more than it can make room for.
     pub fn shortage_ahead(&mut self) -> Option<Shortage> {
         self.storage_mut().shortage_ahead()
+    }
+
+    pub fn effort(&self) -> Effort {
+        self.cx.effort
+    }
+
+    /// The id that the next order for tasks will get.
+    pub fn next_order(&self) -> OrderId {
+        self.plans.next_order(self.cx.start)
     }
 }

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Node;
+use super::directory::due;
 use super::inspect::Inspector;
 use crate::ids::{NameKey, PackId, PlanId, TaskId};
 use crate::ledger::lost::Search;
@@ -50,7 +51,7 @@ impl Node {
     pub(super) fn seek_doubtful_inputs(&mut self) {
         let has_cause = !self.storage.releases().known.is_empty()
             || self.cx.ledger.retired().next().is_some()
-            || self.plans.standing().chains().next().is_some();
+            || self.plans.standing.chains().next().is_some();
         if !has_cause || self.cx.now < self.seeking.next_turn || !self.cx.caught_up() {
             return;
         }
@@ -138,7 +139,7 @@ impl Inspector<'_> {
         let may_be_lost = || {
             let is_retired = |node| cx.is_retired(node);
             let is_missed = known.plan.near(task.index).is_some_and(is_retired)
-                || super::plans::due(&known.header, block, Some(cell)) < cx.mission_time();
+                || due(&known.header, block, Some(cell)) < cx.mission_time();
             position == block.lead && cell.sites.lead_seen_on().is_some_and(is_retired)
                 || is_missed && self.node.lookup().seals_over(&name).next().is_some()
                 || self.lost_with(&name).is_some()

@@ -25,7 +25,7 @@ impl Node {
     }
 
     pub(super) fn link_down(&mut self, peer: NodeId) {
-        if self.transport.peers().contains_key(&peer) {
+        if self.neighbours.peers.contains_key(&peer) {
             self.transport_mut().close_session(peer);
             self.work_mut().forget_earmarks(peer);
             self.acceptance_mut().review_all_panels();
@@ -54,7 +54,7 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
-        let Some(is_level) = self.transport.peers().get(&from).map(|peer| peer.level) else {
+        let Some(is_level) = self.neighbours.peers.get(&from).map(|peer| peer.level) else {
             return;
         };
         match message {
@@ -63,7 +63,7 @@ impl Node {
                 let was_outvoted = self.cx.wall.outvoted(role, self.cx.now).1 > 0;
                 self.hear_of_time(|node| node.transport_mut().hear_hello(from, wall, kinds));
                 let (time, votes) = self.cx.wall.outvoted(role, self.cx.now);
-                for &peer in self.transport.peers().keys().filter(|_| was_outvoted || votes > 0) {
+                for &peer in self.neighbours.peers.keys().filter(|_| was_outvoted || votes > 0) {
                     self.cx.send(peer, Message::Outvoted { time, votes });
                 }
             }
@@ -83,7 +83,7 @@ impl Node {
                     self.review_absences();
                 }
                 if was_undated {
-                    for peer in Vec::from_iter(self.transport.peers().keys().copied()) {
+                    for peer in Vec::from_iter(self.neighbours.peers.keys().copied()) {
                         self.transport_mut().send_clocks(peer);
                     }
                 }

@@ -5,8 +5,9 @@
 
 use std::ops::Range;
 
-use super::names::TooLarge;
-use super::storage::{Nodes, Place};
+use smallvec::SmallVec;
+
+use super::shelf::Place;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::pack::SharedManifest;
 use crate::time::Millis;
@@ -65,4 +66,15 @@ pub enum Signal {
     // From transport.
     /// The node has become well connected, or is no longer.
     ConnectionChanged,
+}
+
+pub type Nodes = SmallVec<[NodeId; 4]>;
+
+/// A pack that was turned away.
+#[derive(Clone, Copy, Debug)]
+pub struct TooLarge {
+    pub pack: PackId,
+    /// At full scale.
+    pub bytes: u64,
+    pub offered_by: NodeId,
 }

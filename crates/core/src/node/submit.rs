@@ -70,7 +70,7 @@ impl Node {
     /// The id under which this node knows the plan. The first repeat stands for a standing plan.
     pub fn find_plan(&self, plan: &Plan) -> Option<PlanId> {
         if let Some(repeat) = plan.def().repeat()
-            && let Some(chain) = self.plans.standing().chain(repeat.standing)
+            && let Some(chain) = self.plans.standing.chain(repeat.standing)
         {
             let (_, id) = chain.plans(repeat.first..=repeat.first).next()?;
             return Some(self.plans.outvoted_by(id).unwrap_or(id));
@@ -91,8 +91,7 @@ impl Node {
         let home = plan.def().home().unwrap_or(self.cx.me);
         if let Some(id) = self.find_plan(&plan) {
             let known = &self.plans[&id].plan;
-            let chain =
-                known.def().repeat().and_then(|it| self.plans.standing().chain(it.standing));
+            let chain = known.def().repeat().and_then(|it| self.plans.standing.chain(it.standing));
             let current = chain.map_or(id, |chain| self.plans.current_repeat(&self.cx, chain));
             let warnings = Vec::from_iter((programs(known) != programs(&plan)).then(|| {
                 "the plan was submitted with other versions of its programs; to run it with this \

@@ -1,4 +1,4 @@
-//! Which of several [rivals](crate::node::plans::Plans::rivals) may have a result accepted.
+//! Which of several [rivals](crate::node::directory::Directory::rivals) may have a result accepted.
 //!
 //! A member votes for results of just one, until it knows that one has an accepted result, or that its
 //! own can never have. Any two majorities share a member, so only one plan gets a first acceptance.
@@ -14,13 +14,12 @@ mod ended;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::ended::Ended;
-use super::Acceptance;
+use super::{Acceptance, AcceptanceMut};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::task::{TaskCell, Vote, is_result};
 use crate::ledger::terms::{PanelId, Term, TermId};
-use crate::node::access::AcceptanceMut;
 use crate::node::context::Context;
-use crate::node::plans::Plans;
+use crate::node::directory::Directory;
 use crate::sync::is_scoped;
 use crate::sync::sweeps::Ticket;
 
@@ -131,7 +130,7 @@ impl AcceptanceMut<'_> {
 }
 
 impl Acceptance {
-    pub fn rivalry<'a>(&'a self, cx: &'a Context, plans: &'a Plans) -> Rivalry<'a> {
+    pub fn rivalry<'a>(&'a self, cx: &'a Context, plans: &'a Directory) -> Rivalry<'a> {
         Rivalry { contests: &self.contests, cx, plans }
     }
 }
@@ -140,7 +139,7 @@ impl Acceptance {
 pub struct Rivalry<'a> {
     contests: &'a Contests,
     cx: &'a Context,
-    plans: &'a Plans,
+    plans: &'a Directory,
 }
 
 impl Rivalry<'_> {

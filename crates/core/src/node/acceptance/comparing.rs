@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::AcceptanceMut;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::{Post, Print, digest_of_reads};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, Skip, TaskCell};
-use crate::node::access::AcceptanceMut;
 use crate::node::signals::Signal;
 use crate::pack::Lineage;
 

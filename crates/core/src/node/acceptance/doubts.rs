@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use super::AcceptanceMut;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::posts::Post;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::AcceptanceMut;
 use crate::node::context::Context;
 use crate::sync::sweeps::Ticket;
 use crate::time::Millis;

@@ -3,12 +3,12 @@
 //! A plan that is near a team can be submitted by the team or at a lander, and is one plan either
 //! way. So the seats follow its home, by an ordinary change of term. No promise rests on this.
 
+use super::AcceptanceMut;
 use super::seating::{LEAST_MEMBERS, ORDINARY_GAP};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::BatchId;
-use crate::node::access::AcceptanceMut;
-use crate::node::plans::due;
+use crate::node::directory::due;
 
 /// The nodes that take seats before any others.
 pub struct Circle {

@@ -1,13 +1,14 @@
 //! This node's part in a [handover](crate::ledger::handover).
 
+use super::AcceptanceMut;
+use super::selection::Selection;
 use crate::fleet::Since;
 use crate::ids::{NodeId, PlanId};
 use crate::io::Refusal;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::{AcceptanceMut, Selection};
 use crate::node::context::Context;
-use crate::node::plans::Plans;
+use crate::node::directory::Directory;
 use crate::plan::Plan;
 
 /// A refusal names no more of the nodes that it waits for.
@@ -18,7 +19,7 @@ fn signers(cx: &Context) -> Vec<NodeId> {
 }
 
 /// Only the plans of the fleet's own panel could be given another.
-fn old_plans(cx: &Context, plans: &Plans) -> Vec<PlanId> {
+fn old_plans(cx: &Context, plans: &Directory) -> Vec<PlanId> {
     let panel = cx.fleet.own_panel();
     let old = cx.ledger.shards().filter_map(|shard| match shard {
         (ShardKey::Header(plan), Shard::Header(it)) if it.witnesses == panel => Some(plan),

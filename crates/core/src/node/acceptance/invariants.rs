@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use super::Acceptance;
 use crate::ledger::terms::PanelId;
-use crate::node::plans::Plans;
+use crate::node::directory::Directory;
 use crate::recount::Outcome;
 
 impl Acceptance {
-    pub fn check_invariants(&self, plans: &Plans) -> Outcome {
+    pub fn check_invariants(&self, plans: &Directory) -> Outcome {
         let panels: BTreeSet<_> = self.panels.ids().collect();
         match plans.open().find(|(_, it)| !panels.contains(&PanelId::of(&it.header.witnesses))) {
             Some((plan, _)) => Err(format!("takes no part in the panel of {plan}")),

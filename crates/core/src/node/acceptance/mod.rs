@@ -19,7 +19,12 @@ use self::backing::Contests;
 use self::doubts::Doubts;
 use self::panels::Panels;
 use self::results::Watch;
-pub use self::selection::Choice;
+pub use self::selection::{Choice, Selection};
+use super::context::Context;
+use super::directory::Directory;
+use super::names::{Lookup, Names};
+use super::neighbours::Neighbours;
+use super::storage::Storage;
 use crate::ids::TaskId;
 use crate::ledger::posts::Post;
 
@@ -33,4 +38,25 @@ pub struct Acceptance {
     doubts: Doubts,
     contests: Contests,
     panels: Panels,
+}
+
+/// Acceptance announces stored results, and puts aside those that lost.
+pub struct AcceptanceMut<'a> {
+    pub acceptance: &'a mut Acceptance,
+    pub storage: &'a mut Storage,
+    pub cx: &'a mut Context,
+    pub plans: &'a Directory,
+    pub neighbours: &'a Neighbours,
+    pub names: &'a Names,
+}
+
+impl AcceptanceMut<'_> {
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup { cx: self.cx, shelf: self.storage.shelf(), plans: self.plans, names: self.names }
+    }
+
+    pub fn selection(&self) -> Selection<'_> {
+        let Self { cx, neighbours, .. } = self;
+        Selection { cx, neighbours }
+    }
 }

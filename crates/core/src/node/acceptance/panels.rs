@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::AcceptanceMut;
 use super::following::Circle;
 use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting, is_turn_over};
 use crate::fleet::{Fleet, Role};
@@ -11,7 +12,6 @@ use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::terms::{Answer, Candidacy, PanelId, TermId, Terms};
 use crate::ledger::values::next_revision;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
-use crate::node::access::AcceptanceMut;
 use crate::sync::is_scoped;
 use crate::time::{HOUR, Millis, SECOND, SOL};
 
@@ -511,7 +511,7 @@ impl AcceptanceMut<'_> {
             self.cx.me,
             nodes.map(sight).collect(),
             terms,
-            self.transport.contacts().well_connected,
+            self.neighbours.contacts.well_connected,
             if circle.is_some() { Role::Rover } else { Role::Lander },
         )
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::Acceptance;
+use super::{Acceptance, AcceptanceMut};
 use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
@@ -19,12 +19,11 @@ use crate::ledger::BatchId;
 use crate::ledger::posts::{Post, Print};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::AcceptanceMut;
 use crate::node::context::Context;
+use crate::node::directory::Directory;
 use crate::node::names::{REQUEST_LIFE, Unreadable, maker};
-use crate::node::plans::Plans;
+use crate::node::shelf::Place;
 use crate::node::signals::Signal;
-use crate::node::storage::Place;
 use crate::pack::{Item, Lineage, Manifest, Provisional};
 use crate::time::{Millis, SOL};
 
@@ -53,41 +52,17 @@ impl Watch {
 }
 
 impl Acceptance {
-    /// Whether this node tells its clients when the task's result in this pack is final.
-    pub fn is_awaited_here(
-        &self,
-        cx: &Context,
-        plans: &Plans,
-        task: TaskId,
-        manifest: &Manifest,
-    ) -> bool {
-        plans.plan_of(task).is_some_and(|known| {
-            known.header.homes.contains(&cx.me) || self.is_delivered_here(cx, plans, task, manifest)
-        })
-    }
-
     /// Whether this node has told its clients that the task's result in this pack is delivered.
     pub fn has_delivered(
         &self,
         cx: &Context,
-        plans: &Plans,
+        plans: &Directory,
         task: TaskId,
         pack: &Manifest,
     ) -> bool {
         plans.plan_of(task).is_some()
-            && self.is_delivered_here(cx, plans, task, pack)
+            && plans.is_delivered_here(cx, task, pack)
             && !self.undelivered.contains(&task)
-    }
-
-    fn is_delivered_here(
-        &self,
-        cx: &Context,
-        plans: &Plans,
-        task: TaskId,
-        manifest: &Manifest,
-    ) -> bool {
-        (manifest.id.start.node == cx.me || manifest.label.to.contains(&cx.me))
-            && plans[&task.plan].plan.deliver(task.index).contains(&cx.me)
     }
 }
 
@@ -131,8 +106,7 @@ impl AcceptanceMut<'_> {
     fn is_first_delivery(&self, name: NameKey, place: Place, task: TaskId) -> bool {
         let shelf = self.storage.shelf();
         let pack = |place| &shelf.pack_at(place).manifest;
-        let is_delivered =
-            |place| self.acceptance.is_delivered_here(self.cx, self.plans, task, pack(place));
+        let is_delivered = |place| self.plans.is_delivered_here(self.cx, task, pack(place));
         let is_twin = |other| {
             maker(shelf.item(other)) == Some(task)
                 && shelf.item(other).blob == shelf.item(place).blob
@@ -232,9 +206,8 @@ impl AcceptanceMut<'_> {
             if self.plans.plan_of(task).is_none() {
                 continue;
             }
-            let awaited_here = self.acceptance.is_awaited_here(
+            let awaited_here = self.plans.is_awaited_here(
                 self.cx,
-                self.plans,
                 task,
                 &self.storage.shelf().pack_at(place).manifest,
             );
@@ -293,8 +266,7 @@ impl AcceptanceMut<'_> {
         let (ledger, pack) = (&self.cx.ledger, &self.storage.shelf().pack_at(place).manifest);
         if ledger.task(task).is_some_and(|cell| !cell.accepted.is_empty())
             && !ledger.is_print_asked_for(task)
-            && (pack.is_on_request()
-                || self.acceptance.is_delivered_here(self.cx, self.plans, task, pack))
+            && (pack.is_on_request() || self.plans.is_delivered_here(self.cx, task, pack))
         {
             self.acceptance.unposted.insert((task, Post::Asked));
         }

@@ -12,13 +12,20 @@ use crate::fleet::{Contact, Role, WITNESSES};
 use crate::ids::{NodeId, PlanId};
 use crate::io::Refusal;
 use crate::ledger::terms::{PanelId, Terms};
-use crate::node::access::Selection;
+use crate::node::context::Context;
+use crate::node::neighbours::Neighbours;
 use crate::plan::Plan;
 use crate::time::{Millis, SOL};
 
 pub struct Choice {
     pub witnesses: Vec<NodeId>,
     pub warnings: Vec<String>,
+}
+
+/// Chooses witnesses and members, by who is usually in reach.
+pub struct Selection<'a> {
+    pub cx: &'a Context,
+    pub neighbours: &'a Neighbours,
 }
 
 impl Selection<'_> {
@@ -245,7 +252,7 @@ impl Selection<'_> {
     fn expected_waits(&self) -> BTreeMap<NodeId, Millis> {
         let mut waits = self.forecast_waits();
         if waits.is_empty() {
-            waits.extend(self.transport.contacts().waits(self.cx.now));
+            waits.extend(self.neighbours.contacts.waits(self.cx.now));
         }
         for (&node, wait) in &mut waits {
             *wait += self.cx.clocks.silence(node, self.cx.now).saturating_sub(ORDINARY_GAP);
@@ -277,8 +284,8 @@ impl Selection<'_> {
         let linked =
             if node == self.cx.me { Some(self.cx.start) } else { self.cx.sync.start_of(node) };
         let parted = self
-            .transport
-            .contacts()
+            .neighbours
+            .contacts
             .meetings
             .get(&node)
             .map_or(Some(0), |meetings| meetings.parted);

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::AcceptanceMut;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::AcceptanceMut;
-use crate::node::plans::{Known, due};
+use crate::node::directory::{Known, due};
 use crate::time::{MINUTE, Millis};
 
 /// The word of a node that was heard of so lately is waited for even after the deadline.
@@ -99,7 +99,7 @@ impl AcceptanceMut<'_> {
             .map(|extent| (extent.blob.hash, extent))
             .collect();
         let has_room = |host| {
-            let peer = self.transport.peers().get(&host);
+            let peer = self.neighbours.peers.get(&host);
             let is_there = |pack| {
                 peer.is_some_and(|peer| peer.send_queue.known_to_have(pack))
                     || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(host))

@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::ops::Range;
 
+use super::AcceptanceMut;
 use super::backing::Backing;
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
@@ -11,9 +12,8 @@ use crate::ledger::task::{Motion, TaskCell, is_result};
 use crate::ledger::timing::Timing;
 use crate::ledger::voting::Voter;
 use crate::ledger::{BatchId, guards};
-use crate::node::access::AcceptanceMut;
-use crate::node::inspect::{Case, Chances, DeadEnd};
-use crate::node::plans::{Known, due};
+use crate::node::context::{Case, Chances, DeadEnd};
+use crate::node::directory::{Known, due};
 
 impl AcceptanceMut<'_> {
     /// Casts this node's votes on these tasks, and decides what the votes carry. Every home counts
@@ -80,7 +80,7 @@ impl AcceptanceMut<'_> {
     }
 
     fn chances(&self) -> Chances {
-        let offered = self.transport.peers().values().flat_map(|peer| &peer.kinds);
+        let offered = self.neighbours.peers.values().flat_map(|peer| &peer.kinds);
         Chances::of(self.cx, offered.copied().collect())
     }
 
@@ -88,7 +88,7 @@ impl AcceptanceMut<'_> {
     /// no rival to outvote.
     fn give_up_alone(&mut self, plan: PlanId, tasks: Range<u32>) {
         let known = self.plans.get(&plan).filter(|it| it.header.witnesses == [self.cx.me]);
-        let Some(known) = known.filter(|_| !self.plans.standing().is_pending(plan)) else { return };
+        let Some(known) = known.filter(|_| !self.plans.standing.is_pending(plan)) else { return };
         let (chances, mut facts) = (self.chances(), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|it| !it.1.is_given_up()) {
             for (tasks, block) in known.plan.by_block(tasks) {
@@ -111,7 +111,7 @@ impl AcceptanceMut<'_> {
             return self.give_up_alone(plan, tasks);
         };
         // A repeat that has not begun can have been run only by a wrong clock.
-        let seat = terms.seat_of(self.cx.start).filter(|_| !self.plans.standing().is_pending(plan));
+        let seat = terms.seat_of(self.cx.start).filter(|_| !self.plans.standing.is_pending(plan));
         let voter = seat.map(|term| Voter { node: self.cx.me, term });
         let has_a_say = voter.is_some()
             || known.header.homes.contains(&self.cx.me)

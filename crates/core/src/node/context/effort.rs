@@ -1,7 +1,5 @@
 //! Counts of the searches that could grow with a backlog, so that tests can bound them without a clock.
 
-use crate::node::Node;
-
 /// Since this start.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
@@ -11,10 +9,4 @@ pub struct Effort {
     pub searched_packs: u64,
     /// Runs of alike tasks that were open, added up over the rounds of chores.
     pub reviewed_runs: u64,
-}
-
-impl Node {
-    pub fn effort(&self) -> Effort {
-        self.cx.effort
-    }
 }

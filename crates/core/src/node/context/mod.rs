@@ -4,19 +4,24 @@ mod effort;
 mod new_disk;
 mod pace;
 mod postmarks;
+mod stage;
 mod suspects;
 mod tasks;
+mod wakes;
 mod wall;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use self::effort::Effort;
+pub use self::effort::Effort;
 use self::new_disk::NewDisk;
 use self::pace::Pace;
 pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
+pub use self::stage::{Case, Chances, DeadEnd, Stage, live_runs, lost_runs, retrial};
 pub use self::suspects::Suspects;
+pub use self::tasks::{MOST_READS, check_priority, kind_digest};
+pub use self::wakes::LEEWAY;
 pub use self::wall::ALONE;
 use self::wall::WallClock;
 use super::signals::Signal;

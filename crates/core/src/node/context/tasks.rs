@@ -5,13 +5,14 @@ use std::ops::Range;
 use super::Context;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, TaskId};
-use crate::io::{Lease, Notice};
+use crate::io::{Lease, Notice, Refusal};
 use crate::ledger::guards;
+use crate::ledger::runs::digest_of;
 use crate::ledger::sites::Site;
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::pack::Lineage;
-use crate::plan::Block;
+use crate::plan::{Block, MAX_PRIORITY};
 use crate::time::{Millis, SECOND, SOL};
 
 /// A task may fail on this many nodes before it is given up on.
@@ -20,6 +21,8 @@ const ATTEMPTS: usize = 3;
 const SLIGHT_BYTES_PER_S: f64 = 1000.0;
 /// Results are slight too if rovers that made nothing else would add this share to their raw data.
 const SLIGHT_SHARE: f64 = 0.25;
+/// The most inputs that are posted of one run. They stay in every ledger.
+pub const MOST_READS: usize = 64;
 
 impl Context {
     pub fn attempts(&self) -> usize {
@@ -111,4 +114,13 @@ impl Context {
         }
         self.ledger.version() > before
     }
+}
+
+pub fn kind_digest(kind: &str, version: &str) -> u64 {
+    digest_of(&(kind, version))
+}
+
+pub fn check_priority(priority: u8) -> Result<(), Refusal> {
+    let cause = || format!("priority {priority} is not from 0 to {MAX_PRIORITY}");
+    if priority <= MAX_PRIORITY { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }

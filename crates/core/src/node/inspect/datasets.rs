@@ -11,7 +11,7 @@ use crate::ledger::copies::{CopyToken, PackCell};
 use crate::ledger::task::{Marks, TaskCell, Withdrawal};
 use crate::node::Node;
 use crate::node::names::{Unreadable, maker};
-use crate::node::storage::Place;
+use crate::node::shelf::Place;
 use crate::pack::{Blob, Extent, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -199,7 +199,7 @@ impl<'a> Inspector<'a> {
         storage.is_announced(dataset.extent.pack, self.now)
             && maker(dataset.item).is_some_and(|task| match dataset.provisional() {
                 true => acceptance.has_delivered(cx, plans, task, &stored.manifest),
-                false => acceptance.is_awaited_here(cx, plans, task, &stored.manifest),
+                false => plans.is_awaited_here(cx, task, &stored.manifest),
             })
     }
 

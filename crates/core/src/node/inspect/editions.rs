@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::{Inspector, Stage};
+use super::Inspector;
 use crate::ids::TaskId;
+use crate::node::context::Stage;
 use crate::plan::{Coverage, Plan, Series};
 use crate::time::Millis;
 

@@ -2,11 +2,11 @@
 //!
 //! Names travel only with their packs, so there is no catalogue of the fleet's data to consult.
 
-use super::stage::live_runs;
-use super::{Firmness, Inspector, Stage};
+use super::{Firmness, Inspector};
 use crate::ids::{NameKey, NodeId, PackId, RunId, TaskId};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
+use crate::node::context::{Stage, live_runs};
 use crate::pack::Item;
 use crate::plan::Plan;
 

@@ -5,7 +5,7 @@ use crate::figures::Figure;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
-use crate::node::transport::kind_digest;
+use crate::node::context::kind_digest;
 use crate::plan::{Block, BlockKeys};
 
 impl<'a> Inspector<'a> {
@@ -55,10 +55,10 @@ impl<'a> Inspector<'a> {
 
     /// Whether it runs on this node, or is a long run of which its holder has told in this contact.
     pub fn is_running(&self, task: TaskId) -> bool {
-        let work = &self.node.work;
+        let slots = &self.node.slots;
         let holder = self.cell(task).and_then(TaskCell::holder);
-        let peer = holder.and_then(|holder| self.node.transport.peers().get(&holder));
+        let peer = holder.and_then(|holder| self.node.neighbours.peers.get(&holder));
         peer.is_some_and(|peer| peer.running.contains(&task))
-            || work.slots().runs(task) && !work.is_suspended(task)
+            || slots.runs(task) && !slots.is_suspended(task)
     }
 }

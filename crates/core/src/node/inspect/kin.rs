@@ -12,10 +12,11 @@ use rangemap::{RangeMap, RangeSet};
 use rustc_hash::FxHashMap;
 
 pub use self::ancestry::Ancestry;
-use super::{Inspector, PlanState, Stage, Taint};
+use super::{Inspector, PlanState, Taint};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::Refusal;
+use crate::node::context::Stage;
 use crate::plan::{
     Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Version, Versions,
 };

@@ -1,9 +1,10 @@
 //! The inputs that a waiting task may still lack.
 
 use super::why::SEARCHED_INPUTS;
-use super::{Inspector, Stage, Trail};
+use super::{Inspector, Trail};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
+use crate::node::context::Stage;
 
 /// An input that is not on this node. The task's holder may have it all the same.
 #[derive(Clone, Debug, PartialEq, Eq)]

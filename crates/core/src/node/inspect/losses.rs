@@ -10,12 +10,12 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::Inspector;
-use super::stage::live_runs;
 use crate::figures::{Figure, ThirdsHindrance};
 use crate::fleet::Role;
 use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
+use crate::node::context::live_runs;
 use crate::sync::is_scoped;
 
 /// Numbers of packs, by node.
@@ -45,7 +45,7 @@ pub struct BareData {
 impl Inspector<'_> {
     /// Of each that is not missed, if the fleet makes third copies.
     pub fn bare_data(&self) -> Vec<BareData> {
-        let (cx, peers) = (&self.node.cx, self.node.transport.peers());
+        let (cx, peers) = (&self.node.cx, &self.node.neighbours.peers);
         let own = self.node.storage.thirds().report(Default::default());
         let told = |keeper| {
             let live = peers.get(&keeper).and_then(|it| Some(&it.load.as_ref()?.figures));

@@ -19,7 +19,7 @@ pub struct Correspondence {
 
 impl Inspector<'_> {
     pub fn correspondents(&self) -> Vec<Correspondence> {
-        let all = self.node.transport.correspondents().iter();
+        let all = self.node.neighbours.correspondents.iter();
         all.map(|(&node, it)| Correspondence {
             node,
             posted: it.last_posted.map(|at| self.now - at),

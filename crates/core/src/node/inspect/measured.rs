@@ -6,10 +6,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Inspector, PlanState, Stage};
+use super::{Inspector, PlanState};
 use crate::ids::TaskId;
 use crate::ledger::estimates::{Class, Estimate};
 use crate::ledger::runs::digest_of;
+use crate::node::context::Stage;
 
 /// The results that are read for one plan, and for one class of its tasks. Runtimes that differ by
 /// a third then have a mean that is good to 2%.

@@ -23,7 +23,6 @@ mod plan_state;
 mod preview;
 mod programs;
 mod second_runs;
-mod stage;
 mod standing;
 mod stuck;
 mod taint;
@@ -49,8 +48,6 @@ pub use self::mail::Correspondence;
 pub use self::measured::Sample;
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::plan_state::{PlanState, Progress, TaskFilter};
-pub(super) use self::stage::{Case, Chances};
-pub use self::stage::{DeadEnd, Stage};
 pub use self::standing::NamedRepeats;
 pub use self::stuck::{Bar, Obstacle};
 pub use self::taint::{Survey, Taint, Untraced};
@@ -58,6 +55,8 @@ pub use self::tasks::TaskReport;
 pub use self::unread::Folder;
 pub use self::why::{Hold, Wait};
 use super::Node;
+use super::context::Chances;
+pub use super::context::{DeadEnd, Stage};
 pub use super::names::Unreadable;
 use crate::book::Page;
 use crate::fleet::{Fleet, Forecast};
@@ -81,7 +80,7 @@ pub struct Inspector<'a> {
 
 impl Node {
     pub fn inspect(&self, now: Millis) -> Inspector<'_> {
-        let offered = self.transport.peers().values().flat_map(|peer| &peer.kinds);
+        let offered = self.neighbours.peers.values().flat_map(|peer| &peer.kinds);
         Inspector {
             node: self,
             now: now.max(self.cx.now),
@@ -114,12 +113,12 @@ impl<'a> Inspector<'a> {
 
     /// Whether it is another node, and out of contact.
     pub fn is_away(&self, node: NodeId) -> bool {
-        node != self.node.cx.me && !self.node.transport.peers().contains_key(&node)
+        node != self.node.cx.me && !self.node.neighbours.peers.contains_key(&node)
     }
 
     /// Whether it is out of contact, but other nodes have lately brought newer word from it.
     pub fn is_relayed(&self, node: NodeId) -> bool {
-        let met = self.node.transport.contacts().meetings.get(&node);
+        let met = self.node.neighbours.contacts.meetings.get(&node);
         let apart = met.and_then(|it| it.parted).map_or(Millis::MAX, |parted| self.now - parted);
         // A node that goes down is not missed by all its neighbours at the same moment.
         let is_news = |age: Millis| age < LATELY && age + MINUTE < apart;
@@ -128,7 +127,7 @@ impl<'a> Inspector<'a> {
 
     /// The slots of a node in contact, if all are taken and tasks that have their inputs wait there.
     pub fn busy_slots(&self, node: NodeId) -> Option<u32> {
-        let load = self.node.transport.peers().get(&node)?.load.as_ref()?;
+        let load = self.node.neighbours.peers.get(&node)?.load.as_ref()?;
         let has_queue = load.lanes.iter().any(|lane| lane.ready > 0);
         (has_queue && load.running >= load.slots).then_some(load.slots)
     }

@@ -57,7 +57,7 @@ impl Inspector<'_> {
         Knowledge {
             me: self.node.cx.me,
             caught_up: self.caught_up(),
-            links: self.node.transport.peers().len() as u32,
+            links: self.node.neighbours.peers.len() as u32,
             heard: others.filter_map(|node| self.heard(node)).min(),
             shortage: self.node.storage.shortage(&self.node.cx),
         }
@@ -66,8 +66,8 @@ impl Inspector<'_> {
     /// The age of the newest word from a node, direct or carried.
     pub fn heard(&self, node: NodeId) -> Option<Millis> {
         // Clock readings are sent only now and then, so a session can be newer than the last.
-        let met = self.node.transport.contacts().meetings.get(&node);
-        let direct = match self.node.transport.peers().contains_key(&node) {
+        let met = self.node.neighbours.contacts.meetings.get(&node);
+        let direct = match self.node.neighbours.peers.contains_key(&node) {
             true => Some(0),
             false => met.and_then(|meetings| meetings.last_session).map(|ended| self.now - ended),
         };
@@ -77,7 +77,7 @@ impl Inspector<'_> {
 
     /// The slot time that this node may still spend in this sol, if it has a budget.
     pub fn budget_left(&self) -> Option<Millis> {
-        self.node.work.budget_left(&self.node.cx)
+        self.node.slots.budget_left(&self.node.cx)
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {
@@ -112,8 +112,8 @@ impl Inspector<'_> {
             true => Some((self.node.summary().gauges(), self.now)),
             false => self
                 .node
-                .transport
-                .contacts()
+                .neighbours
+                .contacts
                 .meetings
                 .get(&node)
                 .and_then(|meetings| meetings.gauges),
@@ -131,7 +131,7 @@ impl Inspector<'_> {
         let newest = told.into_iter().chain(carried).min_by_key(|&(_, age)| age);
         let runway = newest.and_then(|(gauges, _)| gauges.runway);
         NodeReport {
-            linked: self.node.transport.peers().contains_key(&node),
+            linked: self.node.neighbours.peers.contains_key(&node),
             slots: newest.map_or(self.fleet().node(node).slots, |(gauges, _)| gauges.slots),
             queued_tasks: newest.map(|(gauges, _)| gauges.queued_tasks),
             used_bytes: newest.map(|(gauges, _)| gauges.used_bytes),
@@ -145,9 +145,9 @@ impl Inspector<'_> {
     /// This start's contacts with each node, and the time from which none is missing. All are in
     /// mission time, and one that lasts ends now.
     pub fn timeline(&self) -> (Millis, BTreeMap<NodeId, Vec<Range<Millis>>>) {
-        let (contacts, wall) = (self.node.transport.contacts(), &self.node.cx.wall);
+        let (contacts, wall) = (&self.node.neighbours.contacts, &self.node.cx.wall);
         let lasting =
-            self.node.transport.peers().iter().map(|(&node, peer)| (node, peer.since..self.now));
+            self.node.neighbours.peers.iter().map(|(&node, peer)| (node, peer.since..self.now));
         let mut spans = BTreeMap::<_, Vec<_>>::new();
         for (node, Range { start, end }) in contacts.ended.iter().cloned().chain(lasting) {
             let span = wall.mission_time(start)..wall.mission_time(end);
@@ -158,7 +158,7 @@ impl Inspector<'_> {
 
     /// The most recent first.
     pub fn neighbours(&self) -> Vec<Neighbour> {
-        let mut neighbours: Vec<_> = (self.node.transport.contacts().meetings.iter())
+        let mut neighbours: Vec<_> = (self.node.neighbours.contacts.meetings.iter())
             .map(|(&node, meetings)| Neighbour {
                 node,
                 contacts: meetings.count,

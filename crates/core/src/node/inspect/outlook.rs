@@ -11,10 +11,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use self::hindrances::{Looks, gathers};
-use super::Case;
 use super::expectations::{Fate, Fates, Inquiry, Outlook, Sources};
-use super::stage::live_runs;
-use super::{Inspector, PlanState, Stage};
+use super::{Inspector, PlanState};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::estimates::Class;
@@ -22,7 +20,8 @@ use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
 use crate::ledger::timing::Timing;
 use crate::needs::UnsureNodes;
-use crate::node::plans::{Inputs, Known, Loans, due, pieces};
+use crate::node::context::{Case, Stage, live_runs};
+use crate::node::directory::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
 use crate::plan::{Block, Plan};
 use crate::policy::{
@@ -444,7 +443,7 @@ impl<'a> Inspector<'a> {
         let is_idle = |load: &Load| {
             load.slots > 0 && load.running == 0 && load.lanes.iter().all(|lane| lane.ready == 0)
         };
-        match self.node.transport.peers().get(&node) {
+        match self.node.neighbours.peers.get(&node) {
             Some(peer) => peer.load.as_ref().is_some_and(is_idle),
             None => node == view.me && is_idle(&view.load),
         }

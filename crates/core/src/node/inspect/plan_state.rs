@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::stage::{Case, Chances, Stage, live_runs};
 use super::{Inspector, Obstacle, Taint};
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::Order;
@@ -16,7 +15,9 @@ use crate::ledger::terms::Base;
 use crate::ledger::timing::Timing;
 use crate::ledger::undoing::OrderId;
 use crate::ledger::{BatchId, Header};
-use crate::node::plans::{due, fact_of};
+use crate::node::context::{Case, Chances, Stage, live_runs};
+use crate::node::directory::due;
+use crate::node::plans::fact_of;
 use crate::plan::Plan;
 use crate::sync::is_scoped;
 use crate::time::Millis;

@@ -9,7 +9,7 @@ use crate::ids::PlanId;
 use crate::ledger::Header;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{TaskCell, Token};
-use crate::node::plans::{Amendment, Known, Loans, Need};
+use crate::node::directory::{Amendment, Known, Loans, Need};
 use crate::plan::Plan;
 
 impl Inspector<'_> {
@@ -30,7 +30,7 @@ impl Inspector<'_> {
             let token = Token { epoch: 0, issuer: node.cx.start, hop: 0, holder, holder_end: None };
             TaskCell { token: Some(token), ..TaskCell::default() }
         };
-        let lots = node.plans.likely_holders(&node.cx, &node.storage, &known).into_iter();
+        let lots = node.plans.likely_holders(&node.cx, node.storage.shelf(), &known).into_iter();
         let lots = Vec::from_iter(lots.map(|(tasks, site)| (tasks, cell(site.unwrap_or(home)))));
         let runs = lots.iter().map(|(tasks, cell)| (tasks.clone(), cell)).collect();
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {

@@ -19,8 +19,8 @@ impl Inspector<'_> {
 
     /// Whether a node that this one is linked to, or writes letters to, asks for the dataset.
     pub fn is_asked_for_nearby(&self, name: &str) -> bool {
-        let (transport, name) = (&self.node.transport, NameKey::of(name));
-        let mut nearby = transport.peers().keys().chain(transport.correspondents().keys());
-        nearby.any(|&node| self.node.names.requests().is_wanted(name, node))
+        let (neighbours, name) = (&self.node.neighbours, NameKey::of(name));
+        let mut nearby = neighbours.peers.keys().chain(neighbours.correspondents.keys());
+        nearby.any(|&node| self.node.requests.is_wanted(name, node))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Inspector;
 use crate::ids::PlanId;
 use crate::io::Refusal;
-use crate::node::plans::Chain;
+use crate::node::directory::Chain;
 use crate::plan::Plan;
 
 /// The repeats that a name stands for. They may not have been made yet.
@@ -58,6 +58,6 @@ impl Inspector<'_> {
             let are_all_made = named.all(|it| chain.plans(it..=it).next().is_some());
             Some(NamedRepeats { numbers, current, made, are_all_made, is_going })
         };
-        self.node.plans.standing().chains().filter_map(named).collect()
+        self.node.plans.standing.chains().filter_map(named).collect()
     }
 }

@@ -4,8 +4,9 @@
 mod barred;
 mod cycles;
 
-use super::{PlanState, Stage};
+use super::PlanState;
 use crate::ids::{NameKey, TaskId};
+use crate::node::context::Stage;
 use crate::plan::Plan;
 
 /// A name on which a task depends, however indirectly, and why that does not come.

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Case;
+use super::Inspector;
 use super::plan_state::held;
-use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::{Run, TaskCell, Token};
 use crate::ledger::terms::Base;
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::node::plans::due;
-use crate::node::work::log_name;
+use crate::node::context::{Case, Stage};
+use crate::node::directory::due;
+use crate::node::shelf::log_name;
 use crate::pack::Lineage;
 use crate::plan::{Outline, Plan};
 use crate::time::Millis;

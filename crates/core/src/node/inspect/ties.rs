@@ -3,11 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{Inspector, Stage};
+use super::Inspector;
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
+use crate::node::context::Stage;
 use crate::pack::{Lineage, Provisional};
 
 fn ungrounded_runs(cell: &TaskCell) -> impl Iterator<Item = RunId> {

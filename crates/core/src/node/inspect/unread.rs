@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Inspector, Stage};
+use super::Inspector;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::decrees::Seal;
 use crate::ledger::runs::Shared;
+use crate::node::context::Stage;
 use crate::pack::Extent;
 use crate::plan::Plan;
 

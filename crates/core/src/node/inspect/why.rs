@@ -4,14 +4,14 @@ mod coverage;
 
 use std::collections::BTreeMap;
 
-use super::stage::live_runs;
-use super::{Dataset, DeadEnd, Inspector, Stage, Unreadable};
+use super::{Dataset, Inspector, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
 use crate::node::Node;
-use crate::node::plans::{due, pieces};
-use crate::node::work::{Curfew, State};
+use crate::node::context::{DeadEnd, Stage, live_runs};
+use crate::node::demand::{Curfew, State};
+use crate::node::directory::{due, pieces};
 use crate::plan::Plan;
 use crate::policy::{Urgency, may_be_put_off};
 use crate::time::Millis;
@@ -125,7 +125,7 @@ impl Inspector<'_> {
                     other => other.map_or(Wait::Nothing, Wait::Replacement),
                 }
             }
-            Stage::Waiting if self.node.plans.standing().is_pending(task.plan) => {
+            Stage::Waiting if self.node.plans.standing.is_pending(task.plan) => {
                 Wait::Start(known.header.submitted.saturating_sub(self.node.cx.sure_time()))
             }
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
@@ -172,13 +172,13 @@ impl Inspector<'_> {
     /// Counts only the inputs whose size this node knows, and not the output, whose size is a guess.
     /// A pack is stored whole or not at all.
     fn outgrows_hosts(&self, task: TaskId) -> Option<Wait> {
-        let Node { cx, storage, names, plans, .. } = self.node;
+        let Node { cx, storage, requests, plans, .. } = self.node;
         let pack_of = |(_, name): (_, String)| match self.node.lookup().input_copy(task.plan, &name)
         {
             Ok(place) => {
                 Some(storage.shelf().pack_at(place)).map(|it| (it.manifest.id, it.usage.bytes))
             }
-            Err(_) => names.requests().last_seen_in(NameKey::of(&name)),
+            Err(_) => requests.last_seen_in(NameKey::of(&name)),
         };
         let packs = BTreeMap::from_iter(self.inputs(task).filter_map(pack_of));
         let block = plans[&task.plan].plan.block(task.index);
@@ -213,14 +213,14 @@ impl Inspector<'_> {
             return Wait::Producer(name, stage);
         }
         let block = self.node.plans[&task.plan].plan.block(task.index);
-        let curfew = self.node.work.curfew(&self.node.cx, block);
-        match self.node.work.agenda().get(task).map(|duty| duty.state) {
+        let curfew = self.node.slots.curfew(&self.node.cx, block);
+        match self.node.agenda.get(task).map(|duty| duty.state) {
             None => Wait::Holder,
             Some(State::Short)
                 if self
                     .node
-                    .names
-                    .blocked_tasks(&self.node.plans, &self.node.work, |_, _| true)
+                    .requests
+                    .blocked_tasks(&self.node.plans, &self.node.agenda, |_, _| true)
                     .contains(&task) =>
             {
                 Wait::Room
@@ -230,16 +230,14 @@ impl Inspector<'_> {
             }
             Some(State::Ready) if curfew == Some(Curfew::Sleep) => Wait::Wake,
             Some(State::Ready) if curfew == Some(Curfew::Budget) => Wait::Budget,
-            Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
-                Wait::Room
-            }
+            Some(State::Ready) if self.node.summary().is_stalled() => Wait::Room,
             Some(State::Ready)
-                if self.node.work.slot_count(&self.node.cx) < self.node.cx.spec().slots =>
+                if self.node.slots.slot_count(&self.node.cx) < self.node.cx.spec().slots =>
             {
                 Wait::Throttle
             }
             Some(State::Ready) => Wait::Slot,
-            Some(State::Running) if self.node.work.is_suspended(task) => Wait::Resumption,
+            Some(State::Running) if self.node.slots.is_suspended(task) => Wait::Resumption,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
             Some(State::PutOff) => Wait::Retrial,
@@ -273,9 +271,9 @@ impl Inspector<'_> {
             dataset.keepers.iter().find(|&&k| self.node.cx.suspects.is_silent(k))
         {
             Hold::Silent(silent)
-        } else if self.node.names.requests().is_pinned(NameKey::of(name)) {
+        } else if self.node.requests.is_pinned(NameKey::of(name)) {
             Hold::Pinned
-        } else if self.node.work.is_input_of_duty(&self.node.plans, name) {
+        } else if self.node.agenda.is_input_of_duty(&self.node.plans, name) {
             Hold::Input
         } else {
             Hold::None

@@ -11,6 +11,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::NamesMut;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
@@ -18,7 +19,6 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::NamesMut;
 use crate::record::{Record, RecordKey};
 use crate::time::{HOUR, Millis, SECOND, SOL};
 use crate::vault::PackSet;

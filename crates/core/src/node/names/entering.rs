@@ -4,12 +4,13 @@
 //! leaves. Accepted results are entered where they gather. An item that has been moved is entered
 //! wherever it arrives, so that its copies in different packs are known for one.
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use crate::book::{Fact, Line, Part};
 use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::io::Write;
 use crate::ledger::rolls::Fingerprint;
-use crate::node::access::{Lookup, NamesMut};
 use crate::pack::{Manifest, Origin};
 use crate::plan::{DEFAULT_PRIORITY, Plan};
 use crate::planted::Bug;

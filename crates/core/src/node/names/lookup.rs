@@ -7,12 +7,16 @@
 
 use smallvec::SmallVec;
 
+use super::Names;
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
-use crate::node::access::Lookup;
-use crate::node::storage::Place;
+use crate::ledger::trust::Fault;
+use crate::node::context::Context;
+use crate::node::directory::Directory;
+use crate::node::shelf::{Place, Shelf};
 use crate::pack::{Extent, Item};
+use crate::time::Millis;
 
 /// Why a name gives no bytes here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,28 +38,31 @@ pub fn maker(item: &Item) -> Option<TaskId> {
     item.lineage().map(|lineage| lineage.task)
 }
 
+/// Tells which stored copy a name stands for.
+#[derive(Clone, Copy)]
+pub struct Lookup<'a> {
+    pub cx: &'a Context,
+    pub shelf: &'a Shelf,
+    pub plans: &'a Directory,
+    pub names: &'a Names,
+}
+
 impl<'a> Lookup<'a> {
     /// A usable copy of a name, and an accepted one if there are several.
     pub fn best_copy(self, name: NameKey) -> Option<Place> {
-        self.best_of(self.storage.shelf().usable(name))
+        self.best_of(self.shelf.usable(name))
     }
 
     /// The same among one task's results, or with `None` among the raw data.
     fn best_copy_by(self, name: NameKey, task: Option<TaskId>) -> Option<Place> {
-        self.best_of(
-            self.storage
-                .shelf()
-                .usable(name)
-                .filter(|&place| maker(self.storage.shelf().item(place)) == task),
-        )
+        self.best_of(self.shelf.usable(name).filter(|&place| maker(self.shelf.item(place)) == task))
     }
 
     /// The best copy from each source that the name has here.
     pub(super) fn best_copies(self, name: NameKey) -> SmallVec<[Place; 2]> {
-        let is_best = |&place: &Place| {
-            self.best_copy_by(name, maker(self.storage.shelf().item(place))) == Some(place)
-        };
-        self.storage.shelf().usable(name).filter(is_best).collect()
+        let is_best =
+            |&place: &Place| self.best_copy_by(name, maker(self.shelf.item(place))) == Some(place);
+        self.shelf.usable(name).filter(is_best).collect()
     }
 
     fn best_of(self, mut places: impl Iterator<Item = Place>) -> Option<Place> {
@@ -65,16 +72,12 @@ impl<'a> Lookup<'a> {
     }
 
     fn is_accepted_copy(self, place: Place) -> bool {
-        self.storage
-            .shelf()
-            .item(place)
-            .lineage()
-            .is_some_and(|lineage| self.cx.is_accepted(lineage))
+        self.shelf.item(place).lineage().is_some_and(|lineage| self.cx.is_accepted(lineage))
     }
 
     /// Whether this is raw data or another plan's accepted result, and is known to equal the task's.
     fn is_twin_of(self, task: TaskId, place: Place) -> bool {
-        let item = self.storage.shelf().item(place);
+        let item = self.shelf.item(place);
         let are_twins = |own| self.is_accepted_copy(place) && self.cx.ledger.are_twins(own, task);
         maker(item).map_or_else(|| self.is_raw_twin(item, task), are_twins)
     }
@@ -88,7 +91,7 @@ impl<'a> Lookup<'a> {
     /// That of the task's accepted result, if that is here or has been.
     pub fn accepted_print(self, name: NameKey, task: TaskId) -> Option<Print> {
         let place = self.best_copy_by(name, Some(task)).filter(|&it| self.is_accepted_copy(it));
-        let item = place.map(|place| self.storage.shelf().item(place));
+        let item = place.map(|place| self.shelf.item(place));
         let here = item.and_then(|item| Some(Print::of(item.blob.hash, item.lineage()?)));
         here.or_else(|| self.kept_print(task))
     }
@@ -132,18 +135,17 @@ impl<'a> Lookup<'a> {
             let twin = || self.best_copy(key).filter(|&place| self.is_twin_of(task, place));
             let place =
                 self.best_copy_by(key, Some(task)).or_else(twin).ok_or(Unreadable::Absent)?;
-            let is_sound = source.is_some() || !self.is_disputed(self.storage.shelf().item(place));
+            let is_sound = source.is_some() || !self.is_disputed(self.shelf.item(place));
             return is_sound.then_some(place).ok_or(Unreadable::Ambiguous);
         }
         let best = self.best_copy(key).ok_or(Unreadable::Absent)?;
-        let chosen = self.storage.shelf().item(best);
+        let chosen = self.shelf.item(best);
         // Runs of one task that differ are settled by its votes. Nothing settles these.
         let is_at_odds = |other: &Item| {
             other.blob.hash != chosen.blob.hash
                 && (maker(other).is_none() || maker(other) != maker(chosen))
         };
-        let mut copies =
-            self.storage.shelf().usable(key).map(|place| self.storage.shelf().item(place));
+        let mut copies = self.shelf.usable(key).map(|place| self.shelf.item(place));
         if self.is_disputed(chosen) || copies.any(is_at_odds) {
             return Err(Unreadable::Ambiguous);
         }
@@ -154,7 +156,7 @@ impl<'a> Lookup<'a> {
     /// that is here or equals one that is, and none is to be compared or may have lost.
     pub(super) fn has_final_copies(self, name: NameKey) -> bool {
         let Some(best) = self.best_copy(name) else { return false };
-        let (shelf, item) = (self.storage.shelf(), self.storage.shelf().item(best));
+        let (shelf, item) = (self.shelf, self.shelf.item(best));
         let has_run = |task, run| {
             let mut made = shelf.copies(name).iter().filter_map(|&it| shelf.item(it).lineage());
             made.any(|made| (made.task, made.run) == (task, run))
@@ -189,6 +191,30 @@ impl<'a> Lookup<'a> {
 
     /// The copy of a dataset that this node would use.
     pub fn locate(self, name: &str) -> Option<(&'a Item, Extent)> {
-        self.best_copy(NameKey::of(name)).map(|place| self.storage.shelf().open(place))
+        self.best_copy(NameKey::of(name)).map(|place| self.shelf.open(place))
+    }
+}
+
+impl Lookup<'_> {
+    /// When the run ended, by its node's clock, if its result is here.
+    pub fn time_of(self, task: TaskId, run: RunId) -> Option<Millis> {
+        let (shelf, name) = (self.shelf, self.plans.get(&task.plan)?.plan.name(task.index));
+        let mut items = shelf.copies(NameKey::of(&name)).iter().map(|&it| shelf.item(it));
+        let item =
+            items.find(|it| it.lineage().is_some_and(|it| (it.task, it.run) == (task, run)))?;
+        item.made.map(|it| it.time())
+    }
+
+    /// When a run that nothing vouches for is taken to have ended, if the fault may have begun by then.
+    pub fn time_of_doubtful(self, task: TaskId, run: RunId, fault: Fault) -> Option<Millis> {
+        let known = self.plans.get(&task.plan)?;
+        let submitted = known.header.submitted;
+        match self.time_of(task, run) {
+            Some(made) => (made >= fault.since).then_some(made),
+            None => {
+                let due = submitted.saturating_add(known.plan.block(task.index).deadline);
+                (due >= fault.since).then_some(submitted)
+            }
+        }
     }
 }

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::ledger::lost::Search;
-use crate::node::access::{Lookup, NamesMut};
+use crate::node::shelf::Place;
 use crate::node::signals::Signal;
-use crate::node::storage::Place;
 use crate::pack::{Item, Manifest};
 use crate::sync::sweeps::Ticket;
 
@@ -116,7 +117,7 @@ impl NamesMut<'_> {
                 continue;
             }
             // A run that has read the pack may yet finish.
-            if ticket.is_some() || self.work.slots().reads(pack) {
+            if ticket.is_some() || self.slots.reads(pack) {
                 self.names.searches.own.insert(pack, ticket);
             } else {
                 self.names.searches.own.insert(pack, Some(self.cx.sync.sweeps.ask()));

@@ -2,12 +2,12 @@
 
 mod copying;
 mod entering;
-mod invariants;
 mod lookup;
 mod lost;
 mod old;
 mod pins;
 mod prints;
+mod puts;
 mod revival;
 mod rolls;
 mod seals;
@@ -19,20 +19,22 @@ mod wants;
 use std::collections::BTreeSet;
 
 use self::copying::Copying;
-pub use self::lookup::{Unreadable, maker};
+pub use self::lookup::{Lookup, Unreadable, maker};
 use self::lost::Searches;
-pub use self::prints::MOST_READS;
 use self::rolls::Rolls;
 use self::seals::Seals;
 use self::sent::Sent;
 use self::stems::StemIndex;
-use self::wants::Requests;
-pub use self::wants::{REQUEST_LIFE, TooLarge};
+pub use self::wants::REQUEST_LIFE;
+use super::context::Context;
+use super::demand::{Agenda, Requests, Slots};
+use super::directory::Directory;
+use super::neighbours::Neighbours;
+use super::storage::{Storage, StorageMut};
 use crate::ids::TaskId;
 use crate::io::Boot;
 
 pub struct Names {
-    requests: Requests,
     seals: Seals,
     rolls: Rolls,
     stems: StemIndex,
@@ -46,7 +48,6 @@ pub struct Names {
 impl Names {
     pub fn new(boot: &Boot) -> Self {
         Self {
-            requests: Requests::default(),
             seals: Seals::default(),
             rolls: Rolls::default(),
             sent: Sent::default(),
@@ -57,15 +58,34 @@ impl Names {
         }
     }
 
-    pub fn requests(&self) -> &Requests {
-        &self.requests
-    }
-
     pub fn seals(&self) -> &Seals {
         &self.seals
     }
 
     pub fn rolls(&self) -> &Rolls {
         &self.rolls
+    }
+}
+
+/// Names keep the [`Requests`], and wake and read stored packs.
+pub struct NamesMut<'a> {
+    pub names: &'a mut Names,
+    pub requests: &'a mut Requests,
+    pub storage: &'a mut Storage,
+    pub cx: &'a mut Context,
+    pub plans: &'a Directory,
+    pub agenda: &'a Agenda,
+    pub slots: &'a Slots,
+    pub neighbours: &'a Neighbours,
+}
+
+impl NamesMut<'_> {
+    pub fn storage_mut(&mut self) -> StorageMut<'_> {
+        let Self { storage, cx, plans, requests, agenda, slots, neighbours, .. } = self;
+        StorageMut { storage, cx, plans, requests, agenda, slots, neighbours }
+    }
+
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup { cx: self.cx, shelf: self.storage.shelf(), plans: self.plans, names: self.names }
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use super::NamesMut;
 use crate::book::{Accepted, Fact, Line};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
 use crate::io::Write;
 use crate::ledger::rolls::Fingerprint;
-use crate::node::access::NamesMut;
 use crate::packed;
 use crate::record::{Prints, Record, Remains};
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use super::NamesMut;
 use crate::ids::{NameKey, NodeId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::pins::PINS;
-use crate::node::access::NamesMut;
 use crate::plan::check_name;
 
 impl NamesMut<'_> {

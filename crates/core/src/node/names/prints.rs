@@ -8,6 +8,8 @@
 
 use std::ops::Range;
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use crate::book::{Accepted, Fact, Line, Part};
 use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
@@ -15,11 +17,8 @@ use crate::ledger::posts::{Post, Print, digest_of_reads};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::{Lookup, NamesMut};
+use crate::node::context::MOST_READS;
 use crate::pack::{Item, Lineage, Manifest, Provisional};
-
-/// The most inputs that are posted of one run. They stay in every ledger.
-pub const MOST_READS: usize = 64;
 
 /// The positions of the inputs that a run did without.
 fn voids_of(made: &Lineage) -> Vec<Range<u32>> {
@@ -51,7 +50,7 @@ impl Lookup<'_> {
 
     /// Whether a run that has left the shelf has yet to be compared, and no copy of it is left here.
     fn is_unjudged(self, item: &Item, made: &Lineage) -> bool {
-        let (name, shelf) = (NameKey::of(&item.name), self.storage.shelf());
+        let (name, shelf) = (NameKey::of(&item.name), self.shelf);
         let mut here = shelf.copies(name).iter().filter_map(|&it| shelf.item(it).lineage());
         self.cx
             .ledger

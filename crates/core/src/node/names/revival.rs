@@ -8,6 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::decrees::Seal;
 use crate::ledger::posts::Post;
@@ -15,7 +17,6 @@ use crate::ledger::rolls::Roll;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Marks, Skip, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
-use crate::node::access::{Lookup, NamesMut};
 use crate::pack::Lineage;
 use crate::planted::Bug;
 

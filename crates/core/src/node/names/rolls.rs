@@ -10,7 +10,8 @@
 
 use std::collections::BTreeSet;
 
-use super::lookup::maker;
+use super::NamesMut;
+use super::lookup::{Lookup, maker};
 use crate::book::Part;
 use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::io::Refusal;
@@ -18,9 +19,8 @@ use crate::ledger::posts::Post;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
 use crate::ledger::runs::Shared;
 use crate::ledger::{SeriesId, Shard, ShardKey};
-use crate::node::access::{Lookup, NamesMut};
+use crate::node::shelf::Place;
 use crate::node::signals::Signal;
-use crate::node::storage::Place;
 use crate::pack::{Blob, Item, Manifest};
 use crate::plan::Plan;
 
@@ -93,12 +93,7 @@ impl<'a> Lookup<'a> {
     pub fn has_raw_rival(self, item: &Item) -> bool {
         let name = NameKey::of(&item.name);
         // A stowed rival is woken when another copy comes.
-        let mut copies = self
-            .storage
-            .shelf()
-            .copies_in_memory(name)
-            .iter()
-            .map(|&at| self.storage.shelf().item(at));
+        let mut copies = self.shelf.copies_in_memory(name).iter().map(|&at| self.shelf.item(at));
         copies.any(|other| other.is_raw() && !other.blob.has_content_of(item.blob))
             || self.contradicts(&item.name, item.blob)
             || item.is_raw() && self.plans.producers(&item.name).any(|it| self.is_flagged(it))
@@ -109,22 +104,17 @@ impl<'a> Lookup<'a> {
         let is_raw = |name: &String| {
             let key = NameKey::of(name);
             self.names.rolls.bindings(key).next().is_some()
-                || self
-                    .storage
-                    .shelf()
-                    .copies(key)
-                    .iter()
-                    .any(|&place| self.storage.shelf().item(place).is_raw())
+                || self.shelf.copies(key).iter().any(|&place| self.shelf.item(place).is_raw())
         };
         let name = |task| plan.name(task);
         // Whichever is fewer: the plan's names to look up, or the names in memory to match.
-        let taken = if plan.task_count() as usize <= self.storage.shelf().item_count {
+        let taken = if plan.task_count() as usize <= self.shelf.item_count {
             (0..plan.task_count()).map(name).find(is_raw)
         } else {
-            let stored = self.storage.shelf().packs().flat_map(|stored| stored.manifest.raw());
+            let stored = self.shelf.packs().flat_map(|stored| stored.manifest.raw());
             let told = self.public_rolls().flat_map(|(_, roll)| roll.names());
             let mut names = stored.map(|item| &*item.name).chain(told);
-            let stowed = &self.storage.shelf().stowed;
+            let stowed = &self.shelf.stowed;
             let has_under = |it: &str| stowed.vault.has_under(it);
             let tasks = (!stowed.inventory.packs.is_empty()).then(|| plan.tasks_among(has_under));
             (names.find(|name| plan.producer(name).is_some()).map(String::from))
@@ -193,7 +183,7 @@ impl NamesMut<'_> {
             let is_news = self.names.rolls.bindings.insert((key, *bytes, pack.start.node));
             if is_news && pack.start.node == self.cx.me && !self.storage.shelf().holds(key) {
                 for (plan, tasks, _) in self.plans.uses_of(name, None) {
-                    if self.work.agenda().within(plan, tasks.clone()).next().is_some() {
+                    if self.agenda.within(plan, tasks.clone()).next().is_some() {
                         self.cx.signal(Signal::DutiesStale(plan, tasks));
                     }
                 }

@@ -6,6 +6,8 @@ use std::ops::Bound;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use super::old::is_fading;
 use super::revival::Late;
 use crate::book::Part;
@@ -14,8 +16,7 @@ use crate::io::{Refusal, Reply, Sealing, Write};
 use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::{Lookup, NamesMut};
-use crate::node::storage::Place;
+use crate::node::shelf::Place;
 use crate::plan::{Outline, Plan, check_name, check_prefix};
 use crate::record::{Record, RecordKey};
 

@@ -18,12 +18,13 @@ mod offers;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::NamesMut;
+use super::lookup::Lookup;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::ledger::clocks::Clocks;
 use crate::ledger::copies::PackCell;
-use crate::node::access::{Lookup, NamesMut};
 use crate::record::{Missing, Record, Sign};
 use crate::sync::sweeps::Ticket;
 use crate::vault::PackSet;
@@ -90,7 +91,7 @@ impl Lookup<'_> {
 
     /// Whether a pack of this node's has left the shelf without any other node having had it.
     pub(super) fn is_lost_unsent(self, pack: PackId) -> bool {
-        self.is_unsent(pack) && !self.storage.shelf().has(pack)
+        self.is_unsent(pack) && !self.shelf.has(pack)
     }
 
     fn is_unsent(self, pack: PackId) -> bool {

@@ -6,9 +6,8 @@
 
 use std::ops::Range;
 
-use super::Names;
+use super::{Names, NamesMut};
 use crate::ids::{NameKey, PlanId, TaskId};
-use crate::node::access::NamesMut;
 
 impl Names {
     /// Those of these tasks that make the name of a skipped one, and had no result when last seen.

@@ -12,13 +12,13 @@ use std::ops::Bound;
 
 use smallvec::SmallVec;
 
+use super::NamesMut;
 use crate::book::Part;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PackId};
 use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::NamesMut;
 use crate::time::{HOUR, Millis, SECOND};
 
 /// A stem is a whole name, or ends with one of these, or is empty.

@@ -6,16 +6,15 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::known::Known;
+use super::PlansMut;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::ledger::runs::Shared;
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header, Shard, ShardKey};
-use crate::node::access::PlansMut;
-use crate::node::compaction::OLD;
+use crate::node::directory::{Known, OLD};
+use crate::node::shelf::{Place, Stored};
 use crate::node::signals::Signal;
-use crate::node::storage::{Place, Stored};
 use crate::pack::SharedManifest;
 use crate::plan::Plan;
 
@@ -36,8 +35,8 @@ impl PlansMut<'_> {
     /// Takes up a plan once its header and all its parts are here.
     pub fn open_plan(&mut self, id: PlanId) {
         let Some(header) = self.cx.ledger.header(id).cloned() else { return };
-        self.plans.directory.announce(id, &header.name);
-        if let Some(known) = self.plans.directory.get_mut(&id) {
+        self.plans.announce(id, &header.name);
+        if let Some(known) = self.plans.get_mut(&id) {
             if std::mem::replace(&mut known.header, header.clone()) != header {
                 self.cx.signal(Signal::TasksChanged(id, 0..header.tasks));
             }
@@ -59,7 +58,7 @@ impl PlansMut<'_> {
         if let Some(&first) = known.edition_times().first() {
             self.plans.review_editions_at(first, id);
         }
-        self.plans.directory.insert(id, known);
+        self.plans.insert(id, known);
         self.note_repeat(id);
         self.note_rivals(id);
         self.inherit_orders(id);
@@ -106,7 +105,7 @@ impl PlansMut<'_> {
         plan: &Plan,
     ) -> Vec<(SharedManifest, Range<usize>)> {
         let whole = |stored: &Stored| (stored.manifest.clone(), 0..stored.manifest.items.len());
-        let early = self.plans.directory.take_early_results(id);
+        let early = self.plans.take_early_results(id);
         let Some(names) = plan.names_if_few(self.storage.shelf().item_count as u64 / LOOKUP_COST)
         else {
             return self.storage.shelf().packs().map(whole).collect();
@@ -148,12 +147,12 @@ impl PlansMut<'_> {
     }
 
     pub fn note_early_result(&mut self, plan: PlanId, pack: PackId) {
-        self.plans.directory.note_early_result(plan, pack);
+        self.plans.note_early_result(plan, pack);
     }
 
     /// Stops tracking the inputs of batches that are accepted or skipped whole.
     fn close_batches(&mut self, id: PlanId) {
-        let Some(known) = self.plans.directory.get_mut(&id) else { return };
+        let Some(known) = self.plans.get_mut(&id) else { return };
         let total = known.plan.task_count();
         known.open_batches.retain(|&number| {
             let batch = BatchId { plan: id, number };
@@ -168,7 +167,7 @@ impl PlansMut<'_> {
         known.presence.retain(|number, _| known.open_batches.contains(number));
         known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
         if known.open_batches.is_empty() {
-            self.plans.directory.close(id);
+            self.plans.close(id);
         }
     }
 
@@ -182,7 +181,7 @@ impl PlansMut<'_> {
     /// A plan that is slow to wake, or that something keeps waking, dozes only if `also_slow_ones`.
     pub fn doze_old_plans(&mut self, also_slow_ones: bool) {
         let now = self.cx.mission_time();
-        for (&id, known) in self.plans.directory.loaded_mut() {
+        for (&id, known) in self.plans.loaded_mut() {
             let is_restless = known.plan.is_restless() && !known.open_batches.is_empty();
             if known.header.submitted.saturating_add(OLD) < now
                 && (also_slow_ones || !known.plan.is_slow_to_wake() && !is_restless)

@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::filed::{Entry, StallEntry};
-use super::known::Known;
+use super::PlansMut;
 use super::stalled::Stall;
 use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::cabinet::{Card, Volume};
 use crate::ledger::dossier::DossierId;
 use crate::ledger::{Header, ShardKey};
-use crate::node::access::PlansMut;
+use crate::node::directory::{Entry, Known, StallEntry};
 use crate::node::signals::Signal;
 use crate::plan::{Plan, Register, Series};
 use crate::record::Record;
@@ -78,12 +77,12 @@ impl PlansMut<'_> {
         {
             let entry = entry_in(note);
             self.note_leases(&entry);
-            self.plans.directory.file(plan, &entry);
+            self.plans.file(plan, &entry);
             if entry.stall.is_some() {
                 self.cx.signal(Signal::DutiesStale(plan, 0..entry.header.tasks));
             }
         }
-        self.plans.directory.filed.sort();
+        self.plans.filed.sort();
         is_done
     }
 
@@ -148,9 +147,9 @@ impl PlansMut<'_> {
                 let Some(plan) = id.whole_plan() else { continue };
                 let entry = entry_in(note);
                 show(plan, &entry.header);
-                self.plans.directory.has_revisions |= Series::may_be_revision(&entry.header.name);
+                self.plans.has_revisions |= Series::may_be_revision(&entry.header.name);
                 self.note_leases(&entry);
-                self.plans.directory.filed.add(plan, &entry);
+                self.plans.filed.add(plan, &entry);
                 self.note_filed_source(plan, &entry);
                 if let Some(prefix) = entry.stall.as_ref().and(entry.prefixes.first()) {
                     stalled.push((plan, entry.header.name.clone(), prefix.to_vec()));
@@ -160,7 +159,7 @@ impl PlansMut<'_> {
                 }
             }
         }
-        self.plans.directory.filed.sort();
+        self.plans.filed.sort();
         for repeats in repeats.into_values() {
             self.note_filed_repeats(repeats);
         }
@@ -178,7 +177,7 @@ impl PlansMut<'_> {
     pub(super) fn take_back(&mut self, plan: PlanId) {
         if !self.is_filed(plan) {
             let was_stalled = self.plans.filed.is_stalled(plan);
-            self.plans.directory.take_back(plan);
+            self.plans.take_back(plan);
             if was_stalled {
                 self.resume_leases(plan);
             }
@@ -192,7 +191,7 @@ impl PlansMut<'_> {
     }
 
     pub fn forget_lookups(&mut self) {
-        self.plans.directory.filed.lookups.end_round();
+        self.plans.filed.lookups.end_round();
         self.cx.ledger.forget_lookups();
     }
 

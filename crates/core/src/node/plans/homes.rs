@@ -1,11 +1,10 @@
 //! Where a plan's results are gathered, and taking over when no home is left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use smallvec::smallvec;
 
-use super::Plans;
-use super::known::Known;
+use super::PlansMut;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::io::{Notice, Refusal, Write};
@@ -13,10 +12,10 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::takeovers::Takeovers;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
-use crate::node::access::PlansMut;
-use crate::node::context::{Context, Suspects};
-use crate::node::signals::Signal;
-use crate::node::storage::{Nodes, Stored};
+use crate::node::context::Suspects;
+use crate::node::directory::Known;
+use crate::node::shelf::Stored;
+use crate::node::signals::{Nodes, Signal};
 use crate::plan::Block;
 use crate::record::{Record, RecordKey};
 use crate::time::{MINUTE, Millis, SOL};
@@ -35,28 +34,6 @@ const PATIENCES_A_DEADLINE: u64 = 4;
 const RECENT: Millis = 2 * SOL;
 /// By the wall clocks of a fleet, a plan may look this much older than it is.
 const CLOCK_DOUBT: Millis = 5 * SOL;
-
-#[derive(Debug, Default)]
-pub struct Homes {
-    /// The plans whose homes are all absent, each with since when on the local clock.
-    vacant: BTreeMap<PlanId, Millis>,
-    /// Since when each plan is known, on the local clock.
-    known_since: BTreeMap<PlanId, Millis>,
-    /// The plans of which this node has lately become a home, each with since when it announces them.
-    new: BTreeMap<PlanId, Millis>,
-    next_review: Millis,
-    next_filed_review: Millis,
-}
-
-impl Plans {
-    /// The plan's homes in order of precedence, with the absent ones last.
-    pub fn homes_of(&self, cx: &Context, plan: PlanId) -> Vec<NodeId> {
-        let Some(header) = cx.ledger.header(plan) else { return Vec::new() };
-        let mut homes = cx.ledger.takeovers(plan).precedence(header, &cx.fleet);
-        homes.sort_by_key(|&home| cx.suspects.is_overdue(home));
-        homes
-    }
-}
 
 impl PlansMut<'_> {
     /// The home that leads the plan now, as far as this node can tell.
@@ -115,7 +92,7 @@ impl PlansMut<'_> {
     }
 
     fn is_my_turn(&mut self, plan: PlanId) -> bool {
-        let known = &self.plans.directory[&plan];
+        let known = &self.plans[&plan];
         let homes = &known.header.homes;
         let are_absent = homes.iter().all(|&home| self.cx.suspects.is_overdue(home));
         let is_lost =
@@ -125,6 +102,8 @@ impl PlansMut<'_> {
             return false;
         }
         let vacant_for = self.cx.now - *self.plans.homes.vacant.entry(plan).or_insert(self.cx.now);
+        let known = &self.plans[&plan];
+        let homes = &known.header.homes;
         // A plan names a home to keep its results off the links to the ground.
         let is_archive = |node| self.cx.fleet.role(node) == Role::Archive;
         let names_home = self
@@ -283,8 +262,7 @@ impl PlansMut<'_> {
 
     /// Aims the plan's scheduling at the home that leads it.
     pub fn follow_leader(&mut self, plan: PlanId) {
-        let (Some(leader), Some(known)) =
-            (self.acting_home(plan), self.plans.directory.get_mut(&plan))
+        let (Some(leader), Some(known)) = (self.acting_home(plan), self.plans.get_mut(&plan))
         else {
             return;
         };

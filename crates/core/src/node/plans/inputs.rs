@@ -4,27 +4,16 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::Plans;
+use super::PlansMut;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PlanId, TaskId};
+use crate::ids::{NameKey, PlanId};
 use crate::ledger::BatchId;
-use crate::node::access::PlansMut;
+use crate::node::shelf::{NameChange, Place};
 use crate::node::signals::Signal;
-use crate::node::storage::{NameChange, Place};
 use crate::vault::PackSet;
 
 /// An input that this many tasks share, beside their own, is spread ahead of need.
 const POPULAR_TASKS: usize = 64;
-
-impl Plans {
-    /// Holds back a task whose input is here by name, but not as a copy that it may read.
-    pub fn hold_back(&mut self, task: TaskId) {
-        if let Some(known) = self.directory.get_mut(&task.plan) {
-            known.held_back.insert(task.index);
-            self.directory.has_held_back = true;
-        }
-    }
-}
 
 impl PlansMut<'_> {
     /// Brings the counts of the tasks' inputs in line with the shelf.
@@ -54,7 +43,7 @@ impl PlansMut<'_> {
             self.storage.doubt_reclaimable(extent.pack);
         }
         for (plan, tasks, position) in uses {
-            let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
+            let Some(known) = self.plans.get_mut(&plan) else { continue };
             let is_lead = known.count_input(tasks.clone(), position, true);
             if !is_lead {
                 sharers += tasks.len();
@@ -90,7 +79,7 @@ impl PlansMut<'_> {
     fn name_left(&mut self, name: &str) {
         self.cx.signal(Signal::DatasetLacking);
         for (plan, tasks, position) in self.plans.uses_of(name, None) {
-            if let Some(known) = self.plans.directory.get_mut(&plan) {
+            if let Some(known) = self.plans.get_mut(&plan) {
                 known.count_input(tasks.clone(), position, false);
                 known.held_back.extract_if(tasks.clone(), |_| true).for_each(drop);
                 self.cx.signal(Signal::InputsLost(plan, tasks.clone()));
@@ -102,7 +91,7 @@ impl PlansMut<'_> {
     /// Lets the tasks that were held back for this name try again.
     pub fn resume_readers(&mut self, name: &str) {
         for (plan, tasks, _) in self.plans.uses_of(name, None) {
-            let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
+            let Some(known) = self.plans.get_mut(&plan) else { continue };
             if known.held_back.extract_if(tasks.clone(), |_| true).count() > 0 {
                 self.inputs_changed(plan, tasks);
             }
@@ -110,7 +99,7 @@ impl PlansMut<'_> {
     }
 
     fn inputs_changed(&mut self, plan: PlanId, tasks: Range<u32>) {
-        if self.cx.habits.flood || self.work.agenda().within(plan, tasks.clone()).next().is_some() {
+        if self.cx.habits.flood || self.agenda.within(plan, tasks.clone()).next().is_some() {
             self.cx.signal(Signal::DutiesStale(plan, tasks));
         }
     }

@@ -1,76 +1,49 @@
-//! The plans that a node knows: their homes, their repeats, where their tokens start, and which of
-//! their inputs are here.
+//! What a node does about the plans in its [`Directory`]: taking them up, minting their tokens, counting
+//! their inputs, and making their repeats.
 
 mod adoption;
-mod deadlines;
-mod directory;
-mod filed;
 mod filing;
-mod fitting;
+mod following;
 mod homes;
 mod inputs;
-mod invariants;
-mod known;
+mod lending;
 mod minting;
 mod orders;
 mod presuming;
-mod producers;
 mod reseating;
 mod revisions;
 mod rivals;
-mod series;
 mod sites;
 mod stalled;
 mod standing;
 mod voids;
 
-use std::ops::Deref;
-
-pub use self::deadlines::due;
-use self::directory::Directory;
-pub use self::directory::lending::{Amendment, Loans, Need, pieces};
-use self::filed::Filed;
-use self::homes::Homes;
-pub use self::known::{Inputs, Known};
-pub use self::minting::LOT_TASKS;
-pub use self::orders::{check_priority, fact_of};
-pub use self::standing::Chain;
-use self::standing::Standing;
+pub use self::orders::fact_of;
 use super::context::Context;
-use crate::ledger::undoing::UNTOLD_ORDERS;
+use super::demand::{Agenda, Slots};
+use super::directory::Directory;
+use super::names::{Lookup, Names};
+use super::neighbours::Neighbours;
+use super::storage::{Storage, Summary};
 
-pub struct Plans {
-    directory: Directory,
-    homes: Homes,
-    standing: Standing,
-    rivals: rivals::Rivals,
-    calendar: series::Calendar,
-    /// The number of this start's last order.
-    orders_given: u32,
+/// The plans keep the [`Directory`], and wake and read stored packs.
+pub struct PlansMut<'a> {
+    pub plans: &'a mut Directory,
+    pub storage: &'a mut Storage,
+    pub cx: &'a mut Context,
+    pub agenda: &'a Agenda,
+    pub slots: &'a Slots,
+    pub neighbours: &'a Neighbours,
+    pub names: &'a Names,
 }
 
-impl Plans {
-    pub fn new(cx: &Context) -> Self {
-        let directory = Directory::new(Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone()));
-        Self {
-            directory,
-            homes: Homes::default(),
-            standing: Standing::default(),
-            rivals: rivals::Rivals::default(),
-            calendar: series::Calendar::new(),
-            orders_given: UNTOLD_ORDERS,
-        }
+impl PlansMut<'_> {
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup { cx: self.cx, shelf: self.storage.shelf(), plans: self.plans, names: self.names }
     }
 
-    pub fn standing(&self) -> &Standing {
-        &self.standing
-    }
-}
-
-impl Deref for Plans {
-    type Target = Directory;
-
-    fn deref(&self) -> &Directory {
-        &self.directory
+    pub fn summary(&self) -> Summary<'_> {
+        let Self { cx, storage, plans, agenda, slots, neighbours, .. } = self;
+        Summary { cx, storage, plans, agenda, slots, neighbours }
     }
 }

@@ -2,31 +2,16 @@
 
 use std::ops::Range;
 
-use super::Plans;
-use crate::ids::{PlanId, StartId};
+use super::PlansMut;
+use crate::ids::PlanId;
 use crate::io::{Order, Refusal, Write};
 use crate::ledger::task::{Orders, Run, TaskCell, Withdrawal};
 use crate::ledger::undoing::{OrderId, Stops};
 use crate::ledger::values::hybrid_timestamp;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::Node;
-use crate::node::access::PlansMut;
-use crate::plan::MAX_PRIORITY;
+use crate::node::context::check_priority;
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
-
-impl Plans {
-    fn next_order(&self, start: StartId) -> OrderId {
-        OrderId { start, number: self.orders_given + 1 }
-    }
-}
-
-impl Node {
-    /// The id that the next order for tasks will get.
-    pub fn next_order(&self) -> OrderId {
-        self.plans.next_order(self.cx.start)
-    }
-}
 
 impl PlansMut<'_> {
     pub fn order(
@@ -125,11 +110,6 @@ impl PlansMut<'_> {
             });
         }
     }
-}
-
-pub fn check_priority(priority: u8) -> Result<(), Refusal> {
-    let cause = || format!("priority {priority} is not from 0 to {MAX_PRIORITY}");
-    if priority <= MAX_PRIORITY { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }
 
 /// An order outranks those that this node knows of. Of a cancel and a retry that are given apart, the

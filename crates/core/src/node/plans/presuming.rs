@@ -7,24 +7,15 @@
 
 use std::ops::Range;
 
-use super::Plans;
-use super::known::Known;
+use super::PlansMut;
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::BatchId;
 use crate::ledger::task::{TaskCell, Token};
-use crate::node::access::PlansMut;
+use crate::node::directory::{Known, Tokens};
 use crate::time::{MINUTE, Millis};
 
 /// Tokens that a neighbour has come well within this.
 const GRACE: Millis = 5 * MINUTE;
-
-/// Which of a plan's tokens this node has.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Tokens {
-    Uncounted,
-    LackedSince(Millis),
-    All,
-}
 
 fn minters(known: &Known) -> impl Iterator<Item = NodeId> {
     known.header.leases.iter().map(|lease| lease.clock.node)
@@ -41,14 +32,6 @@ fn presumed_token(known: &Known) -> Option<TaskCell> {
     })
 }
 
-impl Plans {
-    /// The clocks that time the tokens which this node lacks.
-    pub fn clocks_of_lacked_tokens(&self) -> impl Iterator<Item = StartId> {
-        let lacking = self.open().filter(|(_, it)| matches!(it.tokens, Tokens::LackedSince(_)));
-        lacking.flat_map(|(_, known)| &known.header.leases).map(|lease| lease.clock)
-    }
-}
-
 impl PlansMut<'_> {
     pub fn presume_lacked_tokens(&mut self) {
         // A distant plan is taken for as little as a client's question, and may have ended long ago.
@@ -60,7 +43,7 @@ impl PlansMut<'_> {
         });
         for plan in Vec::from_iter(doubtful.map(|(plan, _)| plan)) {
             let tokens = self.review_tokens(plan);
-            if let Some(known) = self.plans.directory.get_mut(&plan) {
+            if let Some(known) = self.plans.get_mut(&plan) {
                 known.tokens = tokens;
             }
         }

@@ -5,13 +5,13 @@ mod bids;
 
 use std::ops::Range;
 
+use super::PlansMut;
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::runs::{Shared, ranges_of};
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::sites::Site;
 use crate::ledger::task::{TaskCell, Token};
-use crate::node::access::PlansMut;
-use crate::node::storage::Place;
+use crate::node::shelf::Place;
 
 /// How many tasks after one with a wrong hint are guessed to belong at the same site.
 const GUESSED_TASKS: u32 = 512;
@@ -21,7 +21,7 @@ impl PlansMut<'_> {
     pub fn note_stranded(&mut self, plan: PlanId, tasks: Range<u32>) {
         let cells = self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.sites.is_stranded());
         for (tasks, _) in cells {
-            let known = self.plans.directory.get_mut(&plan);
+            let known = self.plans.get_mut(&plan);
             if let Some(it) = known {
                 it.bare_batches.insert(tasks.start / BATCH_TASKS);
             }

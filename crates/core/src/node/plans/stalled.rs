@@ -6,14 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use super::known::{Inputs, Known};
+use super::PlansMut;
 use crate::ids::{PlanId, TaskId};
 use crate::io::Lease;
 use crate::ledger::task::{TaskCell, is_result};
 use crate::ledger::{BatchId, ShardKey};
-use crate::node::access::PlansMut;
-use crate::node::inspect::Chances;
-use crate::node::storage::Place;
+use crate::node::context::Chances;
+use crate::node::directory::{Inputs, Known, due};
+use crate::node::shelf::Place;
 
 /// A plan whose unfinished tasks have more inputs than this stays in memory.
 const MOST_INPUTS: u64 = 100_000;
@@ -60,7 +60,7 @@ impl PlansMut<'_> {
                 if !is_at_rest(cell)
                     || inputs > MOST_INPUTS
                     || !is_stopped(cell) && Chances::of(self.cx, [].into()).may_strand(block)
-                    || self.cx.mission_time() <= super::due(&known.header, block, Some(cell))
+                    || self.cx.mission_time() <= due(&known.header, block, Some(cell))
                     || self.cx.clocks.overdue(cell, self.cx.now).is_none()
                 {
                     return None;

@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::PlansMut;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::task::{Marks, Skip, TaskCell};
-use crate::node::access::PlansMut;
 use crate::node::signals::Signal;
 
 impl PlansMut<'_> {
@@ -117,7 +117,7 @@ impl PlansMut<'_> {
             }
             // Its inputs are counted when it is taken back.
             let is_filed = self.plans.filed.is_stalled(plan);
-            let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
+            let Some(known) = self.plans.get_mut(&plan) else { continue };
             let block = known.plan.block(tasks.start);
             if block.needed_inputs().contains(&position) {
                 self.cx.ledger.apply(plan, tasks, skip);

@@ -3,16 +3,12 @@
 //! A pack's label names only the homes that its maker knew of. So whoever has the pack adds the
 //! plan's present homes, and a new home gets whole packs without asking for them.
 
-use smallvec::SmallVec;
-
-use super::Storage;
+use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::Arrived;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::signals::Nodes;
 use crate::pack::Manifest;
-
-pub type Nodes = SmallVec<[NodeId; 4]>;
 
 impl Storage {
     /// Every node that is to have the pack, absent or not: those on its label, and the present

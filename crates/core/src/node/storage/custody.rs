@@ -5,16 +5,15 @@ pub mod thirds;
 use std::collections::BTreeSet;
 
 use self::thirds::Thirds;
-use super::Storage;
-use super::shelf::Stored;
+use super::{Storage, StorageMut};
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId, StartId};
 use crate::io::{Notice, Write};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::shelf::Stored;
 use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
@@ -256,7 +255,7 @@ impl StorageMut<'_> {
         packs.retain(|&pack| {
             self.cx.spec().role == Role::Rover
                 && !self.has_room_to_keep(pack)
-                && self.names.requests().wanters(pack).is_empty()
+                && self.requests.wanters(pack).is_empty()
         });
         self.evict_unused(0, packs);
     }
@@ -285,7 +284,7 @@ impl StorageMut<'_> {
         let calls = |cell: &PackCell| self.cx.suspects.calls_on(cell, me, &self.cx.fleet);
         let is_secure = self.cx.suspects.is_secure(&cell);
         let is_full = |keeper: NodeId| {
-            let load = self.transport.peers().get(&keeper).and_then(|peer| peer.load.as_ref());
+            let load = self.neighbours.peers.get(&keeper).and_then(|peer| peer.load.as_ref());
             self.cx.fleet.role(keeper) > Role::Rover && load.is_some_and(|it| it.room_bytes == 0)
         };
         let relieves = take_token && cell.keepers().any(is_full);
@@ -370,7 +369,7 @@ impl StorageMut<'_> {
     pub(super) fn item_arrived(&mut self, pack: PackId, index: usize) {
         let Some(name) = self.item_key(pack, index) else { return };
         let place = self.storage.shelf.index(pack, index, name);
-        if self.names.requests().is_wanted(name, self.cx.me) {
+        if self.requests.is_wanted(name, self.cx.me) {
             let lineage = self.storage.shelf.item(place).lineage();
             if let Some(lineage) = lineage {
                 self.cx.sync.take_plan(lineage.task.plan);

@@ -3,17 +3,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::StorageMut;
 use super::custody::thirds::Worth;
 use super::holds::Hold;
 use super::reclaimable::{Class, Entry};
 use super::room::Tenant;
-use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::io::{Effect, Notice, PacksToClear};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::guards::assert_may_evict;
-use crate::node::access::StorageMut;
+use crate::node::shelf::Stored;
 use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
@@ -272,7 +272,7 @@ impl StorageMut<'_> {
             return false;
         }
         let in_transit = self.spares(EvictionLevel::Cached).filter(|stored| {
-            !self.names.requests().wanters(stored.manifest.id).is_empty()
+            !self.requests.wanters(stored.manifest.id).is_empty()
                 && stored.waited(self.cx.now) < self.cx.fleet.silence
                 && self.is_within(EvictionLevel::Cached, stored)
         });
@@ -362,7 +362,7 @@ impl StorageMut<'_> {
         let level = EvictionLevel::Cached;
         let idle = Vec::from_iter(self.spares(level).filter(|it| {
             self.is_within(level, it)
-                && !self.names.requests().awaits_reader(it.manifest.id, it.usage.reads, self.cx.now)
+                && !self.requests.awaits_reader(it.manifest.id, it.usage.reads, self.cx.now)
         }));
         let items: usize = idle.iter().map(|stored| stored.manifest.items.len()).sum();
         if items > ROVER_ITEMS {
@@ -380,7 +380,7 @@ impl StorageMut<'_> {
             stored.spare
                 && self.is_secure(stored)
                 && arrived.max(last_read) + age < self.cx.now
-                && !self.work.slots().reads(stored.manifest.id)
+                && !self.slots.reads(stored.manifest.id)
                 && !self.is_held(&stored.manifest, &Hold::OF_A_COPY)
         });
         let unused: Vec<_> = unused.map(|stored| stored.manifest.id).collect();
@@ -462,7 +462,7 @@ impl StorageMut<'_> {
         };
         let is_in_use = |pack| {
             self.storage.disk.untold.contains(&pack)
-                || self.work.slots().reads(pack)
+                || self.slots.reads(pack)
                 || self.storage.loans.is_lent(pack)
         };
         self.storage.shelf.packs().filter(move |stored| {

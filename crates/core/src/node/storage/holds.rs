@@ -2,15 +2,13 @@
 //!
 //! Eviction and release each choose among the same reasons.
 
-use crate::ids::{NameKey, NodeId, PlanId};
+use super::StorageMut;
+use crate::ids::{NameKey, NodeId};
 use crate::ledger::copies::PackCell;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::node::access::StorageMut;
-use crate::node::context::Context;
-use crate::node::inspect::{Case, Chances};
-use crate::node::plans::Plans;
+use crate::node::context::{Case, Chances};
+use crate::node::directory::may_run;
 use crate::pack::{Item, Lineage, Manifest};
-use crate::plan::Plan;
 use crate::planted::Bug;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +56,8 @@ impl StorageMut<'_> {
                 any_addressee(&|node| node == self.cx.me || is_own && awaits(node))
             }
             Hold::Announcement => is_own && self.has_yet_to_announce(pack),
-            Hold::PinHere => names.any(|name| self.names.requests().is_pinned(NameKey::of(name))),
-            Hold::Duty => names.any(|name| self.work.is_input_of_duty(self.plans, name)),
+            Hold::PinHere => names.any(|name| self.requests.is_pinned(NameKey::of(name))),
+            Hold::Duty => names.any(|name| self.agenda.is_input_of_duty(self.plans, name)),
             Hold::Delivery => any_addressee(&|node| awaits(node) && !self.cx.is_retired(node)),
             Hold::Verdict => (pack.items.iter().filter_map(Item::task))
                 .any(|task| self.cx.ledger.task(task).is_none_or(|cell| may_run(cell))),
@@ -127,24 +125,7 @@ impl StorageMut<'_> {
                 return self.is_bound_here(manifest);
             }
             self.cx.ledger.task(task).is_none_or(|cell| is_open(cell))
-                && self.acceptance.is_awaited_here(self.cx, self.plans, task, manifest)
+                && self.plans.is_awaited_here(self.cx, task, manifest)
         })
     }
-}
-
-impl Plans {
-    /// Whether a task that may yet run, of a plan that `counts`, reads this name.
-    pub fn is_open_input(&self, cx: &Context, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
-        if Bug::IgnoreInputs.is_planted() {
-            return false;
-        }
-        self.all_uses_of(name).any(|(plan, tasks, _)| {
-            counts(plan) && !cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
-        }) || self.later_readers(cx, name, Plan::is_read_later).next().is_some()
-    }
-}
-
-/// A cancelled task holds nothing back. A failed one does, since it may be retried.
-pub(super) fn may_run(cell: &TaskCell) -> bool {
-    !cell.is_over() && !cell.cancelled()
 }

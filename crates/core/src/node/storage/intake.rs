@@ -1,14 +1,13 @@
 //! The receiving end of a transfer.
 
+use super::StorageMut;
 use super::packing::PACK_ITEMS;
 use super::room::Tenant;
 use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Write};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
-use crate::node::access::StorageMut;
-use crate::node::names::TooLarge;
-use crate::node::signals::Signal;
+use crate::node::signals::{Signal, TooLarge};
 use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::policy::Carry;
 use crate::record::{Record, RecordKey};
@@ -213,7 +212,7 @@ impl StorageMut<'_> {
     /// Stops a fetch that has taken far longer than `source` would need. Tells whether it did.
     fn take_over_fetch(&mut self, source: Source, pack: PackId) -> bool {
         let Incoming { from, bytes, since, next, .. } = self.storage.incoming[&pack];
-        let is_slow = self.cx.now - since > self.transport.patience(source.peer, bytes);
+        let is_slow = self.cx.now - since > self.neighbours.patience(source.peer, bytes);
         let Some(from) = from.filter(|&from| is_slow && next.is_none() && from != source.peer)
         else {
             return false;
@@ -234,7 +233,7 @@ impl StorageMut<'_> {
     }
 
     fn shares_reserve_with(&self, peer: NodeId) -> bool {
-        let load = self.transport.peers().get(&peer).and_then(|peer| peer.load.as_ref());
+        let load = self.neighbours.peers.get(&peer).and_then(|peer| peer.load.as_ref());
         let room = self.storage.room_for(self.cx, Tenant::Instrument);
         load.is_some_and(|load| load.overflows_to(&self.cx.fleet, self.storage.runway(), room))
     }
@@ -242,7 +241,7 @@ impl StorageMut<'_> {
     /// Whether it is only running tasks, and fetches under way, that leave no room for another fetch.
     fn fits_soon(&self, bytes: u64) -> bool {
         let spares = self.storage.shelf.packs().filter(|stored| stored.spare);
-        let read = spares.filter(|stored| self.work.slots().reads(stored.manifest.id));
+        let read = spares.filter(|stored| self.slots.reads(stored.manifest.id));
         let read: u64 = read.map(|stored| stored.usage.bytes).sum();
         let arriving = self.storage.incoming.values().filter(|it| it.from.is_some() && !it.custody);
         let arriving: u64 = arriving.map(|it| it.bytes).sum();
@@ -253,7 +252,7 @@ impl StorageMut<'_> {
 
     /// Whether a guest that has lost no copy would take the room of those that this node has lost.
     fn would_crowd_repairs(&self, pack: PackId, bytes: u64, tenant: Tenant) -> bool {
-        let held = self.storage.room_held_for_repairs(self.cx, self.transport);
+        let held = self.storage.room_held_for_repairs(self.cx, self.neighbours);
         held > 0
             && matches!(
                 tenant,
@@ -338,7 +337,7 @@ impl StorageMut<'_> {
             let next = incoming.next.map(|source| (source, incoming.manifest.clone()));
             let idle = (None, None, self.cx.now);
             self.storage.incoming.update(pack, |it| (it.from, it.next, it.since) = idle);
-            if self.transport.peers().contains_key(&peer) {
+            if self.neighbours.peers.contains_key(&peer) {
                 self.send_receipt(peer, pack);
             }
             if let Some((source, manifest)) = next {

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use super::Storage;
-use super::shelf::Stored;
 use crate::ids::NodeId;
 use crate::node::context::Context;
-use crate::node::transport::Transport;
+use crate::node::neighbours::Neighbours;
+use crate::node::shelf::Stored;
 use crate::recount::{Outcome, agrees};
 
 impl Storage {
-    pub fn check_invariants(&self, cx: &Context, transport: &Transport) -> Outcome {
+    pub fn check_invariants(&self, cx: &Context, neighbours: &Neighbours) -> Outcome {
         self.shelf.check_invariants()?;
         self.incoming.check_invariants()?;
         agrees("changes of names uncounted", self.shelf.has_name_changes(), false)?;
@@ -21,7 +21,7 @@ impl Storage {
             open.collect(),
         )?;
         // Such a fetch would keep its room for ever, and no other peer could take it over.
-        let is_unlinked = |peer: &NodeId| *peer != cx.me && !transport.peers().contains_key(peer);
+        let is_unlinked = |peer: &NodeId| *peer != cx.me && !neighbours.peers.contains_key(peer);
         if let Some(peer) = self.incoming.values().filter_map(|it| it.from).find(is_unlinked) {
             return Err(format!("is fetching from {peer:?}, to which it has no link"));
         }

@@ -6,34 +6,18 @@
 
 use std::collections::BTreeMap;
 
+use super::StorageMut;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
-use crate::node::context::Context;
-use crate::node::transport::Transport;
+use crate::node::neighbours::CRAMPED_SHARE;
 use crate::policy::MUCH_ROOMIER;
 use crate::time::{MINUTE, Millis};
 
-/// A node passes packs on while less than one part in this many of its disk is on offer. A peer takes
-/// them down to half of that, so that they can cross one that passes them on in turn.
-const CRAMPED_SHARE: u64 = 8;
 const LOT_GAP: Millis = MINUTE;
 
 /// For each peer, when its next lot is due and with which pack that begins.
 pub type Levelling = BTreeMap<NodeId, (Millis, PackId)>;
-
-impl Transport {
-    /// The room of a peer, if it is a lander or archive like this node, and nearly full.
-    pub fn cramped_room(&self, cx: &Context, peer: NodeId) -> Option<u64> {
-        let role = cx.spec().role;
-        if role == Role::Rover || cx.fleet.role(peer) != role || cx.fleet.is_relay(peer) {
-            return None;
-        }
-        let room = self.receiver(peer)?.load.as_ref()?.room_bytes;
-        (room < cx.fleet.node(peer).storage_bytes / CRAMPED_SHARE).then_some(room)
-    }
-}
 
 impl StorageMut<'_> {
     /// A peer with room to spare, and packs for the policy to weigh for it alone.
@@ -77,9 +61,9 @@ impl StorageMut<'_> {
         if role == Role::Rover || fleet.is_relay(self.cx.me) {
             return None;
         }
-        let peers = self.transport.receivers().map(|(&id, _)| id);
+        let peers = self.neighbours.receivers().map(|(&id, _)| id);
         let mut cramped = Vec::from_iter(
-            peers.filter_map(|id| Some((id, self.transport.cramped_room(self.cx, id)?))),
+            peers.filter_map(|id| Some((id, self.neighbours.cramped_room(self.cx, id)?))),
         );
         if !self.storage.is_roomy(self.cx) {
             let room = self.storage.room_for(self.cx, super::Tenant::Guest);
@@ -87,7 +71,7 @@ impl StorageMut<'_> {
             cramped.extend(is_cramped.then_some((self.cx.me, room)));
         }
         let room = cramped.iter().map(|&(_, room)| room).min()?;
-        let mut equals = self.transport.receivers().filter(|&(&id, peer)| {
+        let mut equals = self.neighbours.receivers().filter(|&(&id, peer)| {
             let ample = (fleet.node(id).storage_bytes / (2 * CRAMPED_SHARE))
                 .max(room.saturating_mul(MUCH_ROOMIER));
             fleet.role(id) == role

@@ -8,12 +8,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::StorageMut;
 use super::eviction::TIME_TO_READ;
 use super::holds::Hold;
 use super::intake::Source;
 use super::room::Tenant;
 use crate::ids::{NameKey, PackId};
-use crate::node::access::StorageMut;
 use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{MINUTE, Millis, SECOND};
@@ -125,7 +125,7 @@ impl StorageMut<'_> {
     /// A peer that comes back offers its packs again.
     pub(super) fn forget_stale_offers(&mut self) {
         let stale = self.storage.loans.waiting.iter().filter(|&(&pack, (source, _))| {
-            !self.transport.peers().contains_key(&source.peer)
+            !self.neighbours.peers.contains_key(&source.peer)
                 || self.cx.ledger.pack(pack).is_none_or(|cell| cell.released)
         });
         let stale: Vec<_> = stale.map(|(&pack, _)| pack).collect();
@@ -153,7 +153,7 @@ impl StorageMut<'_> {
 
     fn asked_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
         let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
-        names.filter(|&name| self.names.requests().asked_until(name).is_some())
+        names.filter(|&name| self.requests.asked_until(name).is_some())
     }
 
     fn is_arriving(&self, pack: PackId) -> bool {
@@ -163,14 +163,14 @@ impl StorageMut<'_> {
     fn lend(&mut self) {
         self.storage.loans.look_at = None;
         let at_hand = self.storage.loans.waiting.values().filter(|(source, manifest)| {
-            self.transport.peers().contains_key(&source.peer)
+            self.neighbours.peers.contains_key(&source.peer)
                 && !self.is_arriving(manifest.id)
                 && !self.storage.shelf.has(manifest.id)
         });
         // The latest request is the likeliest to have a client waiting, and the smallest pack to fit.
         let ranked = at_hand.filter_map(|offer @ (_, manifest)| {
             let asked = self.asked_names(manifest);
-            let latest = asked.filter_map(|name| self.names.requests().asked_until(name)).max()?;
+            let latest = asked.filter_map(|name| self.requests.asked_until(name)).max()?;
             Some(((latest, Reverse(manifest.size())), offer))
         });
         let Some((_, offer)) = ranked.max_by_key(|&(rank, _)| rank) else { return };

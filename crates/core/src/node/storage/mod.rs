@@ -23,17 +23,15 @@ mod repeats;
 mod reservations;
 mod room;
 mod runway;
-mod shelf;
 mod shortage;
 mod spool;
-mod stowed;
 mod stowing;
+mod summary;
 mod upkeep;
 mod waits;
 
 use std::collections::BTreeMap;
 
-pub use self::addressees::Nodes;
 use self::arrivals::Arrivals;
 use self::custody::Custody;
 use self::intake::Incoming;
@@ -48,10 +46,14 @@ use self::repairs::Repairs;
 use self::room::Disk;
 pub use self::room::Tenant;
 use self::runway::Runway;
-use self::shelf::Shelf;
-pub use self::shelf::{NameChange, Place, Stored};
 pub use self::shortage::Shortage;
 use self::stowing::Stowing;
+pub use self::summary::Summary;
+use super::context::Context;
+use super::demand::{Agenda, Requests, Slots};
+use super::directory::Directory;
+use super::neighbours::Neighbours;
+use super::shelf::Shelf;
 use crate::ids::PackId;
 use crate::io::Boot;
 
@@ -116,5 +118,23 @@ impl Storage {
 
     pub fn releases(&self) -> &Releases {
         &self.releases
+    }
+}
+
+/// Storage changes no table but its shelf.
+pub struct StorageMut<'a> {
+    pub storage: &'a mut Storage,
+    pub cx: &'a mut Context,
+    pub plans: &'a Directory,
+    pub requests: &'a Requests,
+    pub agenda: &'a Agenda,
+    pub slots: &'a Slots,
+    pub neighbours: &'a Neighbours,
+}
+
+impl StorageMut<'_> {
+    pub fn summary(&self) -> Summary<'_> {
+        let Self { cx, storage, plans, agenda, slots, neighbours, .. } = self;
+        Summary { cx, storage, plans, agenda, slots, neighbours }
     }
 }

@@ -5,13 +5,11 @@ mod unoffered;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::Storage;
 use super::repeats::{Admission, Earlier};
+use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
-use crate::node::access::StorageMut;
-use crate::node::context::Context;
-use crate::node::plans::check_priority;
+use crate::node::context::{Context, check_priority};
 use crate::node::signals::Signal;
 use crate::pack::{Blob, Item, LISTED_BYTES, Label, Manifest, Origin};
 use crate::plan::check_name;
@@ -104,15 +102,22 @@ impl Storage {
 }
 
 impl StorageMut<'_> {
+    /// Makes room for a raw dataset and stores it, unless it was refused or an earlier put stands for it.
     pub fn put(
         &mut self,
         name: String,
         bytes: Staged,
         blob: Blob,
-        priority: u8,
-        attributes: Vec<(String, String)>,
+        admitted: Result<(Admission, Origin, u8), Refusal>,
     ) -> Result<(), Refusal> {
-        let admitted = self.admit_raw(&name, blob, priority, attributes);
+        let admitted = admitted.and_then(|it| {
+            if matches!(it.0, Admission::Store | Admission::StandBy(_)) {
+                let needed = self.cx.full_size(blob.size);
+                let refusal = |free| Refusal::Full { name: name.clone(), needed, free };
+                self.make_room_for_raw(needed).map_err(refusal)?;
+            }
+            Ok(it)
+        });
         let Ok((admission @ (Admission::Store | Admission::StandBy(_)), origin, priority)) =
             admitted
         else {
@@ -141,13 +146,12 @@ impl StorageMut<'_> {
         given: Vec<(String, String)>,
         earlier: &[Earlier],
     ) -> Result<Origin, Refusal> {
-        let here =
-            Vec::from_iter(self.unreleased_copies(name).filter_map(
-                |(_, item)| match &item.origin {
-                    Origin::Raw { attributes } if item.blob == blob => Some(attributes),
-                    _ => None,
-                },
-            ));
+        let here = Vec::from_iter(self.storage.unreleased_copies(self.cx, name).filter_map(
+            |(_, item)| match &item.origin {
+                Origin::Raw { attributes } if item.blob == blob => Some(attributes),
+                _ => None,
+            },
+        ));
         let mut known = earlier.iter().map(|it| &it.attributes).chain(here.iter().copied());
         match known.find(|attributes| given.iter().all(|pair| attributes.contains(pair))) {
             Some(attributes) => Ok(Origin::Raw { attributes: attributes.clone() }),
@@ -156,8 +160,8 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Makes room for a raw dataset, unless an earlier put stands for it. Gives its origin and priority too.
-    fn admit_raw(
+    /// What a put takes, by the earlier ones. Gives its origin and priority too.
+    pub fn admit_raw(
         &mut self,
         name: &str,
         blob: Blob,
@@ -174,27 +178,7 @@ impl StorageMut<'_> {
         let earlier = self.storage.earlier_puts(self.cx, name, blob);
         let origin = self.origin_of_put(name, blob, attributes, &earlier)?;
         let priority = earlier.iter().map(|it| it.priority).fold(priority, u8::max);
-        let admission = self.admission_of((name, &origin, priority), &earlier);
-        let has_raw = self.unreleased_copies(name).any(|(_, item)| item.is_raw());
-        let is_taken = match self.lookup().locate(name) {
-            Some((known, _)) => {
-                known.blob != blob || !has_raw && self.plans.producer_of(name).is_some()
-            }
-            None => self.plans.producer_of(name).is_some() || self.lookup().contradicts(name, blob),
-        };
-        if is_taken {
-            return Err(Refusal::NameTaken(name.into()));
-        } else if let Some(prefix) = self.lookup().sealed_out(name)
-            && self.unreleased_copies(name).next().is_none()
-        {
-            return Err(Refusal::Sealed { name: name.into(), prefix: prefix.into() });
-        }
-        if matches!(admission, Admission::Store | Admission::StandBy(_)) {
-            let needed = self.cx.full_size(blob.size);
-            let refusal = |free| Refusal::Full { name: name.into(), needed, free };
-            self.make_room_for_raw(needed).map_err(refusal)?;
-        }
-        Ok((admission, origin, priority))
+        Ok((self.admission_of((name, &origin, priority), &earlier), origin, priority))
     }
 
     /// Adds a dataset that was made here to the open pack of its stream.
@@ -217,7 +201,7 @@ impl StorageMut<'_> {
         if size >= limit || listed >= LISTED_BYTES {
             self.close_pack(&stream);
         }
-        let urgent = label.is_urgent_raw() && self.transport.is_in_touch();
+        let urgent = label.is_urgent_raw() && self.neighbours.is_in_touch();
         let pack = self.add_to_open(&stream, item, label, bytes);
         let stored = self.storage.shelf.get(pack).expect("an open pack is on the shelf");
         let full = stored.usage.bytes >= limit
@@ -283,7 +267,7 @@ impl StorageMut<'_> {
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
         self.cx.signal(Signal::PackClosed(manifest.clone()));
         self.cx.write(Write::Put(Record::Pack(manifest)));
-        if matches!(stream, Stream::Results { .. }) && !self.transport.is_in_touch() {
+        if matches!(stream, Stream::Results { .. }) && !self.neighbours.is_in_touch() {
             self.storage.packing.unoffered.insert(pack);
             self.storage.save_unoffered(self.cx);
         }
@@ -306,17 +290,18 @@ impl StorageMut<'_> {
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub fn close_packs_in_time(&mut self) {
         let waiting = !self.storage.packing.open.keys().all(Stream::is_standby)
-            && self.transport.is_in_touch();
+            && self.neighbours.is_in_touch();
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
-            |&pack: &PackId| self.names.requests().wanters(pack).iter().any(|&n| n != self.cx.me);
+            |&pack: &PackId| self.requests.wanters(pack).iter().any(|&n| n != self.cx.me);
         let wanted = self.storage.packing.open.values().any(is_wanted);
-        if waiting && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.work.is_busy())))
+        if waiting
+            && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.agenda.is_busy())))
         {
             self.cx.pace.packing.spend(self.cx.now);
             self.close_packs();
         }
-        if self.transport.is_in_touch() {
+        if self.neighbours.is_in_touch() {
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
             for stream in &due {

@@ -1,11 +1,10 @@
 //! Giving up packs that have only partly arrived, and telling their senders.
 
-use super::Storage;
 use super::intake::Incoming;
+use super::{Storage, StorageMut};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::pack::Manifest;
 use crate::record::RecordKey;
@@ -38,7 +37,7 @@ impl StorageMut<'_> {
             self.cx.write(Write::DropPack(pack));
             let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
             let linked: Vec<_> =
-                peers.filter(|peer| self.transport.peers().contains_key(peer)).collect();
+                peers.filter(|peer| self.neighbours.peers.contains_key(peer)).collect();
             for peer in linked {
                 self.send_receipt(peer, pack);
             }
@@ -58,7 +57,7 @@ impl StorageMut<'_> {
                         .any(|&node| cell.awaited_by(node))
                     && self.wanted_names(manifest).next().is_none()
                     // Its sender is still at it, perhaps for a node that lies beyond this one.
-                    && !self.transport.is_asked_about(manifest.id)
+                    && !self.neighbours.is_asked_about(manifest.id)
         })
     }
 
@@ -124,7 +123,7 @@ impl StorageMut<'_> {
 
     pub(super) fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
         let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
-        names.filter(|&name| self.names.requests().is_wanted(name, self.cx.me))
+        names.filter(|&name| self.requests.is_wanted(name, self.cx.me))
     }
 
     pub(super) fn send_receipt(&mut self, peer: NodeId, pack: PackId) {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use super::StorageMut;
 use crate::ids::PackId;
-use crate::node::access::StorageMut;
 use crate::pack::SharedManifest;
 use crate::time::{Millis, SOL};
 use crate::wire::{Holding, ManifestPiece};

@@ -3,10 +3,10 @@
 
 use super::Storage;
 use super::eviction::TIME_TO_READ;
-use super::shelf::{NameChange, Place};
 use crate::ids::{NameKey, PackId};
 use crate::io::Notice;
 use crate::node::context::Context;
+use crate::node::shelf::{NameChange, Place};
 use crate::time::Millis;
 
 impl Storage {

@@ -9,17 +9,16 @@
 mod tickets;
 
 pub use self::tickets::Tickets;
-use super::Storage;
 use super::eviction::TIME_TO_READ;
 use super::holds::Hold;
 use super::reclaimable::{Bytes, Class, Entry};
 use super::room::Tenant;
-use super::shelf::Stored;
+use super::{Storage, StorageMut};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::{Arrived, CopyToken, PackCell};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::shelf::Stored;
 use crate::pack::{Item, Manifest};
 
 /// Stands for the rank of a hold's end until that has come.
@@ -135,7 +134,7 @@ impl StorageMut<'_> {
         let needs_acknowledgments = is_rover(self.cx, self.cx.me) && has_raw(manifest);
         if !cell.released && (rank.is_none() || !is_keeper || needs_acknowledgments) {
             return Fate::Ordinary;
-        } else if self.work.slots().reads(pack) {
+        } else if self.slots.reads(pack) {
             return Fate::Held;
         }
         // Whatever lets the pack go just now may have overtaken a hold that is known to be on its way.
@@ -297,7 +296,7 @@ impl StorageMut<'_> {
     pub(super) fn unwanted_marked_copies(&self) -> impl Iterator<Item = (PackId, u64)> {
         self.storage.marked_copies(self.cx).filter(|&(pack, _)| {
             let found = self.storage.shelf.get(pack).zip(self.cx.ledger.pack(pack));
-            !self.work.slots().reads(pack)
+            !self.slots.reads(pack)
                 && found.is_some_and(|(it, cell)| !self.is_wanted_after_all(&it.manifest, cell))
         })
     }
@@ -316,7 +315,7 @@ impl StorageMut<'_> {
         let (manifest, me) = (stored.manifest.clone(), self.cx.me);
         let cell = self.cx.ledger.pack(pack).expect("it was judged just now").clone();
         let is_raw = has_raw(&manifest);
-        assert!(!stored.open && !self.work.slots().reads(pack), "pack {pack} is in use");
+        assert!(!stored.open && !self.slots.reads(pack), "pack {pack} is in use");
         assert!(
             cell.released || self.storage.releases.rank_of_pack(self.cx, &manifest).is_some(),
             "pack {pack} is not released"

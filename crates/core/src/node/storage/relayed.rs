@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use super::StorageMut;
 use crate::fleet::Role;
 use crate::ids::PackId;
-use crate::node::access::StorageMut;
 use crate::pack::Manifest;
 use crate::time::{HOUR, Millis};
 
@@ -38,7 +38,7 @@ impl StorageMut<'_> {
         let is_done = |pack: &PackId| {
             !self.storage.custody.outbound.contains(pack)
                 && !self.storage.custody.popular.contains(pack)
-                && self.names.requests().wanters(*pack).is_empty()
+                && self.requests.wanters(*pack).is_empty()
         };
         self.evict_unused(KEPT_FOR, due.iter().copied().filter(is_done).collect());
         let left = due.into_iter().filter(|&pack| self.storage.shelf.has(pack));

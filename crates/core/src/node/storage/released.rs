@@ -13,7 +13,7 @@ use crate::ledger::Shard;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::node::context::Context;
-use crate::node::work::logged_task;
+use crate::node::shelf::logged_task;
 use crate::pack::Manifest;
 use crate::planted::Bug;
 use crate::time::Millis;

@@ -15,17 +15,15 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use self::announced::Announced;
-use super::Storage;
 use super::reclaimable::Reclaimable;
 use super::released::Released;
-use super::shelf::Stored;
+use super::{Storage, StorageMut};
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::Write;
 use crate::ledger::ShardKey;
 use crate::ledger::decrees::{Release, ReleaseId};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::work::LOGS;
+use crate::node::shelf::{LOGS, Stored};
 use crate::pack::{Item, Manifest};
 use crate::plan::Plan;
 use crate::record::Record;
@@ -153,17 +151,21 @@ impl Storage {
             self.releases.judge_soon(pack);
         }
     }
+
+    /// The copies of the name that are here, and that no known release covers.
+    pub fn unreleased_copies(
+        &self,
+        cx: &Context,
+        name: &str,
+    ) -> impl Iterator<Item = (PackId, &Item)> {
+        let shelf = &self.shelf;
+        let copies = shelf.usable(NameKey::of(name));
+        let copies = copies.map(|place| (shelf.pack_at(place).manifest.id, shelf.item(place)));
+        copies.filter(|&(pack, item)| !self.dooms_item(cx, item, pack))
+    }
 }
 
 impl StorageMut<'_> {
-    /// The copies of the name that are here, and that no known release covers.
-    pub(super) fn unreleased_copies(&self, name: &str) -> impl Iterator<Item = (PackId, &Item)> {
-        let shelf = &self.storage.shelf;
-        let copies = shelf.usable(NameKey::of(name));
-        let copies = copies.map(|place| (shelf.pack_at(place).manifest.id, shelf.item(place)));
-        copies.filter(|&(pack, item)| !self.storage.dooms_item(self.cx, item, pack))
-    }
-
     pub fn release_heard(&mut self, id: ReleaseId) {
         let Some(shard) = self.cx.ledger.shard(ShardKey::Release(id)) else { return };
         let (index, stowed) = (&mut self.storage.releases, &self.storage.shelf.stowed);
@@ -277,7 +279,7 @@ impl StorageMut<'_> {
             }
             !is_back && !packs.is_empty()
         });
-        let chains = || self.plans.standing().chains();
+        let chains = || self.plans.standing.chains();
         let orders = chains().map(|it| ledger.standing_orders(it.latest.1.standing).0.len()).sum();
         let standing = (chains().count(), orders);
         if std::mem::replace(&mut releases.standing, standing) != standing {

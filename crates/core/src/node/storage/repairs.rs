@@ -12,11 +12,11 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 
 use self::losses::Losses;
+use super::StorageMut;
 use super::stowing::TURN_GAP;
 use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::io::SizeLimits;
-use crate::node::access::StorageMut;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
 
@@ -138,9 +138,9 @@ impl StorageMut<'_> {
     fn make_way(&mut self) {
         crate::cover!("repairs wait for memory");
         let moving: FxHashSet<_> =
-            self.transport.receivers().flat_map(|(_, peer)| peer.send_queue.workload()).collect();
+            self.neighbours.receivers().flat_map(|(_, peer)| peer.send_queue.workload()).collect();
         let among_rovers =
-            self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
+            self.neighbours.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
         let may_linger = among_rovers && !self.is_endangered_pack_waiting();
         let mut is_idle = true;
         let lowest_with_room =
@@ -162,7 +162,7 @@ impl StorageMut<'_> {
                 .is_some_and(|cell| self.is_at_rest(cell) && !self.must_move_on(cell));
             is_idle &= can_wait && !at_rest && !moving.contains(&pack);
             let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
-            let passed_over = match self.transport.is_in_touch() {
+            let passed_over = match self.neighbours.is_in_touch() {
                 true => woken + patience <= self.cx.now,
                 false => Some(rank) < lowest_with_room,
             };
@@ -176,7 +176,7 @@ impl StorageMut<'_> {
                 && self.storage.shelf.stowed.vault.has(pack)
             {
                 self.stow(pack);
-                if !self.transport.is_in_touch() {
+                if !self.neighbours.is_in_touch() {
                     self.storage.repairs.line.had_turn.remove(pack);
                 }
             }

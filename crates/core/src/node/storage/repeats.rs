@@ -10,14 +10,13 @@ mod confirming;
 use rustc_hash::FxHashMap;
 
 use self::confirming::Checks;
-use super::Storage;
 use super::packing::Stream;
+use super::{Storage, StorageMut};
 use crate::book::Fact;
 use crate::ids::{NameKey, PackId};
 use crate::io::Refusal;
 use crate::ledger::copies::{PackCell, Renewal};
 use crate::ledger::rolls::Fingerprint;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::pack::{Blob, Item, Origin};
 use crate::plan::DEFAULT_PRIORITY;
@@ -33,7 +32,7 @@ pub struct Repeats {
 
 /// What a put takes.
 #[derive(Clone, Copy)]
-pub(super) enum Admission {
+pub enum Admission {
     Store,
     /// A copy in the standby of this pack, and its renewal.
     StandBy(PackId),
@@ -220,7 +219,7 @@ impl StorageMut<'_> {
             None => self.close_pack(&stream),
             Some(cell) => {
                 if self.cx.suspects.acknowledgments(cell, self.cx.me).is_some()
-                    && !self.work.slots().reads(standby)
+                    && !self.slots.reads(standby)
                 {
                     self.unshelve_unseen(standby);
                 }

@@ -10,12 +10,11 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use super::Storage;
 use super::intake::{Incoming, Source};
 use super::room::Tenant;
+use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
 use crate::io::Write;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::pack::SharedManifest;
 use crate::record::Record;

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::Storage;
 use super::shortage::{Shortage, Shortages};
+use super::{Storage, StorageMut};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, PlanId};
 use crate::ledger::BatchId;
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::policy::UNSHARED_SHARE;
 

@@ -1,11 +1,10 @@
 //! How long a rover's disk will last, once its links have been behind its instrument for days.
 
-use super::Storage;
 use super::room::Tenant;
+use super::{Storage, StorageMut};
 use crate::fleet::Role;
 use crate::io::Write;
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
 use crate::policy::is_short_runway;
 use crate::record::{Record, RecordKey, Trend};
 use crate::time::Millis;

@@ -11,14 +11,13 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use self::strays::Strays;
-use super::Storage;
 use super::intake::{Incoming, Source};
 use super::room::Tenant;
+use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
 use crate::io::Effect;
 use crate::io::mail::{Bytes, MailEffect, Piece};
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{HOUR, Millis};
 use crate::wire::{Fate, Outcome};
@@ -116,7 +115,7 @@ impl StorageMut<'_> {
         let (pack, idle_for) = (incoming.manifest.id, self.cx.now - incoming.since);
         let is_coming = self.storage.spool.ranges.contains_key(&pack)
             && idle_for < self.cx.fleet.silence
-            && (idle_for < LAST_WORD || self.transport.is_asked_about(pack))
+            && (idle_for < LAST_WORD || self.neighbours.is_asked_about(pack))
             && !self.is_needless(&incoming.manifest);
         is_coming.then(|| urgency(&incoming.manifest))
     }
@@ -136,7 +135,7 @@ impl StorageMut<'_> {
             self.spool_piece(piece, &bytes);
             self.assemble_if_whole(piece.pack);
         } else if !self.storage.shelf.has(piece.pack)
-            && !self.transport.has_refused(from, piece.pack)
+            && !self.neighbours.has_refused(from, piece.pack)
         {
             self.storage.spool.strays.keep(piece, bytes, self.cx.now);
         }

@@ -10,14 +10,13 @@ mod spent;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::shelf::Stored;
-use super::{Storage, Tenant};
+use super::{Storage, StorageMut, Tenant};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::ledger::copies::{Arrived, PackCell};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::shelf::Stored;
 use crate::pack::{Item, Lineage};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::{PackSet, STOWED_AFTER};
@@ -149,7 +148,7 @@ impl StorageMut<'_> {
             && !self.storage.shelf.to_recheck.contains(manifest.id)
             && !self.cx.habits.flood
             && !self.storage.custody.popular.contains(&manifest.id)
-            && !self.work.slots().reads(manifest.id)
+            && !self.slots.reads(manifest.id)
             && manifest.items.iter().filter_map(|item| item.lineage()).all(judged)
             && !self.storage.shelf.has_rivals(manifest)
             && (self.plans.len() < 2 || manifest.items.iter().all(has_one_maker))
@@ -158,7 +157,7 @@ impl StorageMut<'_> {
     /// Whether the pack has drained, or can wait for an archive to come.
     fn may_wait(&self, cell: &PackCell) -> bool {
         !self.must_move_on(cell)
-            && !self.transport.receivers().any(|(&peer, _)| self.drains_to(cell, peer))
+            && !self.neighbours.receivers().any(|(&peer, _)| self.drains_to(cell, peer))
     }
 
     /// Whether this keeper has to pass the pack to a node that is no outlet, and so wakes no backlog.
@@ -173,7 +172,7 @@ impl StorageMut<'_> {
             self.storage.custody.highest_role() == Role::Archive && !cell.keepers().any(is_archive);
         // The profile remembers the meetings of earlier starts.
         let earlier = self.cx.ledger.profile(me).into_iter().flat_map(|it| &it.value.neighbours);
-        let mut met = self.transport.contacts().meetings.keys().chain(earlier.map(|(it, _)| it));
+        let mut met = self.neighbours.contacts.meetings.keys().chain(earlier.map(|(it, _)| it));
         let leads_on = |relay| {
             let mut met =
                 self.cx.ledger.profile(relay).into_iter().flat_map(|it| &it.value.neighbours);
@@ -265,10 +264,10 @@ impl StorageMut<'_> {
         if self.storage.stowing.backlog.is_empty() {
             return;
         }
-        self.storage.stowing.next_for.retain(|&peer, _| self.transport.receiver(peer).is_some());
-        let hungry = self.transport.receivers().filter(|&(&id, peer)| {
+        self.storage.stowing.next_for.retain(|&peer, _| self.neighbours.receiver(peer).is_some());
+        let hungry = self.neighbours.receivers().filter(|&(&id, peer)| {
             // One that took nothing of the last lot, as when it is full, waits for the next search.
-            let takes = self.transport.is_sending_to(id)
+            let takes = self.neighbours.is_sending_to(id)
                 || !self.storage.stowing.next_for.contains_key(&id);
             self.is_outlet(id) && peer.load.is_some() && peer.send_queue.is_running_out() && takes
         });

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::StorageMut;
 use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::ledger::SeriesId;
 use crate::ledger::copies::Arrived;
-use crate::node::access::StorageMut;
 use crate::vault::PackSet;
 
 /// A full lander offers its tokens for this many packs at a time: a few gigabytes.

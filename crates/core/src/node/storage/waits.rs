@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use super::StorageMut;
 use crate::ids::PackId;
 use crate::io::Write;
-use crate::node::access::StorageMut;
 use crate::record::Record;
 use crate::time::Millis;
 

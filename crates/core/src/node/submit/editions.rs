@@ -70,7 +70,7 @@ impl Node {
                 continue;
             }
             let has_spoken = |home: &NodeId| {
-                self.transport.peers().contains_key(home)
+                self.neighbours.peers.contains_key(home)
                     || self
                         .cx
                         .clocks
@@ -105,7 +105,7 @@ impl Node {
     fn wait_to_stand_in(&self, plan: PlanId) -> Option<Millis> {
         let (fleet, me) = (&self.cx.fleet, self.cx.me);
         let may = |node: NodeId| fleet.role(node) == Role::Lander && !fleet.is_relay(node);
-        let ahead = self.transport.peers().keys().filter(|&&peer| peer < me && may(peer)).count();
+        let ahead = self.neighbours.peers.keys().filter(|&&peer| peer < me && may(peer)).count();
         (may(me) && self.cx.sync.takes_plan(plan)).then_some(TURN * (1 + ahead as u64))
     }
 

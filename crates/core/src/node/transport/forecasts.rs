@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::TransportMut;
 use crate::absence::Timetable;
 use crate::fleet::{Contact, Forecast};
 use crate::io::{Refusal, Write};
@@ -9,7 +10,6 @@ use crate::ledger::ShardKey;
 use crate::ledger::decrees::Edition;
 use crate::ledger::runs::digest_of;
 use crate::ledger::values::{Part, hybrid_timestamp};
-use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::packed;
 use crate::record::RecordKey;
@@ -70,7 +70,7 @@ impl TransportMut<'_> {
         *timetable = Timetable::of(forecast);
         sync.note_roles(fleet);
         sync.expect(fleet, forecast);
-        self.transport.contacts.links.forget_surprises();
+        self.neighbours.contacts.links.forget_surprises();
         self.pick_near_contacts();
     }
 
@@ -93,6 +93,6 @@ impl TransportMut<'_> {
             }
         };
         cx.forecast_picked = now;
-        self.transport.contacts.links.expect(cx.me, &cx.fleet, &cx.near_forecast);
+        self.neighbours.contacts.links.expect(cx.me, &cx.fleet, &cx.near_forecast);
     }
 }

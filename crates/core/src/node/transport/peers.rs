@@ -1,16 +1,15 @@
 //! Sessions with the nodes in reach.
 
-use std::collections::BTreeMap;
-
-use super::send_queue::SendQueue;
+use super::TransportMut;
 use crate::fleet::Role;
-use crate::ids::{NodeId, StartId, TaskId};
+use crate::ids::{NodeId, TaskId};
 use crate::io::Effect;
 use crate::ledger::clocks::Beacon;
-use crate::ledger::runs::{Shared, digest_of};
+use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, Profile, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::TransportMut;
+use crate::node::context::kind_digest;
+use crate::node::neighbours::{Peer, SendQueue, Told};
 use crate::node::signals::Signal;
 use crate::policy::{Figure, Figures, Load};
 use crate::sync::{SyncMessage, is_scoped};
@@ -19,61 +18,16 @@ use crate::wire::{Gauges, Message};
 
 /// A clock is told again once its reading has moved on by this many beats.
 const CLOCK_BEATS: u64 = 15;
-/// So it is once its news proves this much older than was told, as after a time switched off.
-const CLOCK_LAG_S: i64 = 3_600;
-
-#[derive(Debug, Default)]
-pub struct Peer {
-    /// When the link came up, on the local clock.
-    pub since: Millis,
-    pub kinds: Vec<u64>,
-    /// No pack is offered before it arrives: once the ledgers are level, or at once from afar.
-    pub load: Option<Load>,
-    /// Its long runs, as of that load.
-    pub running: Vec<TaskId>,
-    pub level: bool,
-    pub send_queue: SendQueue,
-
-    /// The work that it has handed to this node in this session.
-    pub taken: Millis,
-    /// For each clock, the most that either side told the other.
-    pub(super) clocks: BTreeMap<StartId, Told>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Told {
-    generation: u32,
-    reading_s: u32,
-    /// How far the bound was ahead of the local clock.
-    lead_s: i64,
-}
-
-impl Told {
-    fn of(beacon @ &Beacon { generation, reading_s, .. }: &Beacon, now: Millis) -> Self {
-        let lead_s = beacon.likely_s() as i64 - (now / SECOND) as i64;
-        Self { generation, reading_s, lead_s }
-    }
-
-    fn is_outdated_by(&self, new: Self, step_s: u32) -> bool {
-        new.generation > self.generation
-            || new.reading_s > self.reading_s.saturating_add(step_s)
-            || new.lead_s > self.lead_s + CLOCK_LAG_S
-    }
-}
-
-pub fn kind_digest(kind: &str, version: &str) -> u64 {
-    digest_of(&(kind, version))
-}
 
 impl TransportMut<'_> {
     pub fn open_session(&mut self, peer: NodeId) {
         self.suspend_pass(peer);
-        self.transport.contacts.meet(peer, self.cx.now);
-        if self.transport.peers.is_empty() {
+        self.neighbours.contacts.meet(peer, self.cx.now);
+        if self.neighbours.peers.is_empty() {
             self.cx.pace.last_status = self.cx.now;
         }
-        let rate = self.transport.contacts.links.likely_bytes_per_s(peer, self.cx.mission_time());
-        self.transport.peers.insert(
+        let rate = self.neighbours.contacts.links.likely_bytes_per_s(peer, self.cx.mission_time());
+        self.neighbours.peers.insert(
             peer,
             Peer { since: self.cx.now, send_queue: SendQueue::expecting(rate), ..Peer::default() },
         );
@@ -110,7 +64,7 @@ impl TransportMut<'_> {
             self.publish_profile(true);
         }
         let kinds = self.kind_digests();
-        for &peer in self.transport.peers.keys() {
+        for &peer in self.neighbours.peers.keys() {
             self.cx.send(peer, Message::Kinds(kinds.clone()));
         }
     }
@@ -124,13 +78,13 @@ impl TransportMut<'_> {
     }
 
     pub fn hear_kinds(&mut self, from: NodeId, kinds: Vec<u64>) {
-        self.transport.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
+        self.neighbours.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
     }
 
     /// Where round trips are dear, the peer makes its offers while the ledgers are being levelled.
     /// Elsewhere that would only make it choose its first packs on less knowledge.
     pub fn link_is_far(&mut self, far: NodeId, round_trip: Millis) {
-        if let Some(peer) = self.transport.peers.get_mut(&far) {
+        if let Some(peer) = self.neighbours.peers.get_mut(&far) {
             peer.send_queue.window.set_far();
             self.cx.sync.note_far(far, round_trip);
             self.send_load(far);
@@ -138,12 +92,12 @@ impl TransportMut<'_> {
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
-        if let Some(gone) = self.transport.peers.remove(&peer) {
-            self.transport.contacts.part(peer, gone.since..self.cx.now);
-            self.transport.contacts.meetings.entry(peer).or_default().last_session =
+        if let Some(gone) = self.neighbours.peers.remove(&peer) {
+            self.neighbours.contacts.part(peer, gone.since..self.cx.now);
+            self.neighbours.contacts.meetings.entry(peer).or_default().last_session =
                 Some(self.cx.now);
             let rate = gone.send_queue.window.measured_bytes_per_s();
-            self.transport.contacts.links.learn(
+            self.neighbours.contacts.links.learn(
                 peer,
                 self.cx.mission_time(),
                 self.cx.now - gone.since,
@@ -154,9 +108,9 @@ impl TransportMut<'_> {
             for pack in gone.send_queue.window.packs() {
                 self.note_cut(peer, pack);
             }
-            if self.transport.contacts.well_connected {
+            if self.neighbours.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
-                for peer in self.transport.peers.values_mut() {
+                for peer in self.neighbours.peers.values_mut() {
                     peer.send_queue.forget(self.cx.now);
                 }
             }
@@ -167,12 +121,12 @@ impl TransportMut<'_> {
 
     pub fn review_connection(&mut self) {
         let steady = self
-            .transport
+            .neighbours
             .contacts
             .steady(self.cx.now)
-            .filter(|node| self.transport.peers.contains_key(node));
+            .filter(|node| self.neighbours.peers.contains_key(node));
         let well_connected = 2 * (steady.count() + 1) > self.cx.fleet.nodes.len();
-        if std::mem::replace(&mut self.transport.contacts.well_connected, well_connected)
+        if std::mem::replace(&mut self.neighbours.contacts.well_connected, well_connected)
             != well_connected
         {
             self.cx.signal(Signal::ConnectionChanged);
@@ -186,7 +140,7 @@ impl TransportMut<'_> {
 
     /// Notes clock readings that the peer need not be told.
     pub fn note_readings(&mut self, from: NodeId, beacons: &[Beacon]) {
-        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
+        let Some(peer) = self.neighbours.peers.get_mut(&from) else { return };
         for beacon in beacons {
             let new = Told::of(beacon, self.cx.now);
             let told = peer.clocks.entry(beacon.start).or_insert(new);
@@ -198,7 +152,7 @@ impl TransportMut<'_> {
 
     /// Tells whether this message has made the two ledgers level for the first time.
     pub fn hear_sync(&mut self, from: NodeId, message: SyncMessage) -> bool {
-        let Some(peer) = self.transport.peers.get_mut(&from) else { return false };
+        let Some(peer) = self.neighbours.peers.get_mut(&from) else { return false };
         let effects = &mut self.cx.step.effects;
         let level = self.cx.sync.receive(&mut self.cx.ledger, from, message, &mut sender(effects));
         let is_newly_level = level && !std::mem::replace(&mut peer.level, true);
@@ -209,21 +163,21 @@ impl TransportMut<'_> {
     }
 
     pub fn hear_status(&mut self, from: NodeId, load: Load, gauges: Gauges) {
-        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
-        self.transport.contacts.meetings.entry(from).or_default().gauges =
+        let Some(peer) = self.neighbours.peers.get_mut(&from) else { return };
+        self.neighbours.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
-        self.transport.way_onward.hear(self.cx, &load);
+        self.neighbours.way_onward.hear(self.cx, &load);
         peer.send_queue.hear_load(peer.load.insert(load.bounded()), self.cx.now);
         peer.running.clear();
     }
 
     pub fn hear_running(&mut self, from: NodeId, tasks: Vec<TaskId>) {
-        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
+        let Some(peer) = self.neighbours.peers.get_mut(&from) else { return };
         peer.running = tasks.into_iter().take(self.cx.fleet.node(from).slots as usize).collect();
     }
 
     pub fn hear_handed(&mut self, from: NodeId, work: Millis) {
-        self.transport
+        self.neighbours
             .peers
             .entry(from)
             .and_modify(|peer| peer.taken = peer.taken.saturating_add(work));
@@ -232,7 +186,7 @@ impl TransportMut<'_> {
     /// Sends the clocks of which the peer has no reading, or one that is many beats old. A
     /// rover with a scope is spared those of distant rovers.
     pub fn send_clocks(&mut self, to: NodeId) {
-        let Some(peer) = self.transport.peers.get_mut(&to) else { return };
+        let Some(peer) = self.neighbours.peers.get_mut(&to) else { return };
         let step_s = (CLOCK_BEATS * self.cx.pace.tempo() / SECOND) as u32;
         let scoped =
             self.cx.fleet.role(to) == Role::Rover && is_scoped(&self.cx.fleet, &self.cx.limits);
@@ -265,13 +219,13 @@ impl TransportMut<'_> {
     }
 
     pub fn send_load(&mut self, to: NodeId) {
-        let taken = self.transport.peers.get(&to).map_or(0, |peer| peer.taken);
+        let taken = self.neighbours.peers.get(&to).map_or(0, |peer| peer.taken);
         let spare_percent = self.cx.policy.borrow().spare_percent().map(u64::from);
         let mut load = self.summary().load();
         load.figures = load.figures.with(Figure::SparePercent, spare_percent);
         load.figures = self.storage.tell_of_thirds(self.cx, to, load.figures);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
-        let running = self.work.long_runs(self.cx);
+        let running = self.slots.long_runs(self.cx);
         if !running.is_empty() {
             self.cx.send(to, Message::Running(running));
         }
@@ -279,11 +233,11 @@ impl TransportMut<'_> {
 
     /// Tells peers how busy this node is: now and then, and when it runs out of work.
     pub fn send_status(&mut self) {
-        if self.transport.peers.is_empty() {
+        if self.neighbours.peers.is_empty() {
             return;
         }
         if self.cx.pace.status_wanted
-            && self.cx.is_due(self.cx.pace.status.ready_at(self.work.is_busy()))
+            && self.cx.is_due(self.cx.pace.status.ready_at(self.agenda.is_busy()))
         {
             self.cx.pace.status.spend(self.cx.now);
         } else if !self.cx.is_due(self.cx.pace.next_status()) {
@@ -292,7 +246,7 @@ impl TransportMut<'_> {
         self.cx.pace.status_wanted = false;
         self.cx.pace.last_status = self.cx.now;
         self.cx.wake_at(self.cx.pace.next_status());
-        let level = self.transport.peers.iter().filter(|(_, peer)| peer.level);
+        let level = self.neighbours.peers.iter().filter(|(_, peer)| peer.level);
         for peer in level.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.send_clocks(peer);
             self.send_load(peer);
@@ -303,20 +257,20 @@ impl TransportMut<'_> {
     pub fn publish_profile(&mut self, due: bool) {
         let published = self.cx.ledger.profile(self.cx.me);
         if let Some(profile) = published {
-            self.transport.contacts.recall(profile);
+            self.neighbours.contacts.recall(profile);
         }
         let known = published.map_or(0, |profile| profile.value.neighbours.len());
-        if !due && self.transport.contacts.waits(self.cx.now).count() <= known + known / 4 {
+        if !due && self.neighbours.contacts.waits(self.cx.now).count() <= known + known / 4 {
             return;
         }
         let minutes = |(node, wait): (_, Millis)| {
-            let wait = wait.max(self.transport.unanswered(node, self.cx.now));
+            let wait = wait.max(self.neighbours.unanswered(node, self.cx.now));
             (node, (wait / MINUTE).try_into().unwrap_or(u16::MAX))
         };
         let value = Profile {
-            neighbours: self.transport.contacts.waits(self.cx.now).map(minutes).collect(),
-            slots: self.work.slot_count(self.cx),
-            queued_tasks: self.work.agenda().len() as u32,
+            neighbours: self.neighbours.contacts.waits(self.cx.now).map(minutes).collect(),
+            slots: self.slots.slot_count(self.cx),
+            queued_tasks: self.agenda.len() as u32,
             written_min: (self.cx.mission_time() / MINUTE) as u32,
             figures: (self.storage.thirds().report(Figures::default()))
                 .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
@@ -327,7 +281,7 @@ impl TransportMut<'_> {
                 .with_all(Figure::Program, self.program_digests()),
         };
         let revision = next_revision(published.map(|profile| profile.revision));
-        self.transport.contacts.published = Some(revision);
+        self.neighbours.contacts.published = Some(revision);
         self.cx.ledger.add(
             ShardKey::Profile(self.cx.me),
             Shard::Profile(Shared::new(Latest { revision, value })),

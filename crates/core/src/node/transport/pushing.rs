@@ -4,10 +4,10 @@
 //! link, and a *bystander*, a rover that is neither a home nor a witness, holds no result up. So while
 //! changes pour in, bystanders get them in batches, in which a task's facts are one and neighbours join up.
 
+use super::TransportMut;
 use super::peers::sender;
 use crate::fleet::Role;
 use crate::ids::NodeId;
-use crate::node::access::TransportMut;
 use crate::time::{Millis, SECOND};
 
 /// How long bystanders wait after a push, for each change that was in it.
@@ -25,7 +25,7 @@ impl TransportMut<'_> {
     pub fn push_in_time(&mut self) {
         self.cx.sync.widen(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
         if self.cx.sync.has_unsent()
-            && self.cx.is_due(self.cx.pace.push.ready_at(self.work.is_busy()))
+            && self.cx.is_due(self.cx.pace.push.ready_at(self.agenda.is_busy()))
         {
             self.cx.pace.push.spend(self.cx.now);
             self.push_also_to(None);
@@ -56,9 +56,9 @@ impl TransportMut<'_> {
     }
 
     fn bystanders(&self) -> Vec<NodeId> {
-        let peers = self.transport.peers.keys().copied();
+        let peers = self.neighbours.peers.keys().copied();
         let mut rovers = Vec::from_iter(peers.filter(|&it| self.cx.fleet.role(it) == Role::Rover));
-        if self.cx.spec().role == Role::Rover && rovers.len() == self.transport.peers.len() {
+        if self.cx.spec().role == Role::Rover && rovers.len() == self.neighbours.peers.len() {
             // With no lander in reach, votes go by way of rovers.
             return Vec::new();
         }

@@ -12,12 +12,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::doubts::Doubts;
 use self::picking::Picking;
+use super::WorkMut;
 use crate::ids::{Hash, JobId, NodeId, RunId, TaskId};
 use crate::ledger::checks::{Card, Outcome, Variation, Wanted, kind_of};
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::WorkMut;
 use crate::plan::Block;
 use crate::time::{HOUR, Millis};
 
@@ -44,8 +44,6 @@ pub struct Checks {
     weigh_at: Millis,
     /// The faulty nodes, each with the local time at which this start learned of it.
     faulty: BTreeMap<NodeId, Millis>,
-    /// While this node is one of them, the sound nodes that it has lately had word of.
-    stand_ins: Vec<NodeId>,
     picking: Picking,
     doubts: Doubts,
 }
@@ -113,10 +111,6 @@ impl Checks {
 
     pub fn is_faulty(&self, node: NodeId) -> bool {
         self.faulty.contains_key(&node)
-    }
-
-    pub(super) fn stand_ins(&self) -> &[NodeId] {
-        &self.stand_ins
     }
 }
 

@@ -6,14 +6,14 @@ mod renewing;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::WorkMut;
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::runs::ranges_of;
 use crate::ledger::sites::Sites;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::ledger::{BatchId, guards};
-use crate::node::access::WorkMut;
-use crate::node::plans::{Inputs, Known, LOT_TASKS};
+use crate::node::directory::{Inputs, Known, LOT_TASKS};
 use crate::plan::Block;
 use crate::policy::{Orphan, Urgency};
 use crate::time::Millis;
@@ -81,7 +81,7 @@ impl WorkMut<'_> {
             return;
         }
         // A holder that has let its lease run out may still be waiting for an input that is here.
-        if !self.work.agenda.has_ready() {
+        if !self.agenda.has_ready() {
             for Found { plan, tasks, .. } in found.iter().filter(|found| found.has_lead) {
                 self.cx.announce_site(*plan, tasks.clone(), true);
             }
@@ -155,7 +155,7 @@ impl WorkMut<'_> {
         let restarted =
             cx.clocks.beacons(cx.now).any(|it| it.start.node == cx.me && it.start != cx.start);
         let summary = self.summary();
-        let (view, is_busy) = (summary.view(), self.work.agenda.has_ready());
+        let (view, is_busy) = (summary.view(), self.agenda.has_ready());
         let mut all = Vec::new();
         for (plan, known) in plans.open_in_turn(cx.mission_time()) {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
@@ -239,9 +239,9 @@ impl WorkMut<'_> {
     /// is going to run.
     fn stranded(&self, overdue: &Overdue<'_>) -> Vec<PlanTasks> {
         let Overdue { plan, known, block, cell, holder, span, since, .. } = *overdue;
-        let can_run = self.work.can_run(self.cx, block)
+        let can_run = self.slots.can_run(self.cx, block)
             && !self.is_spent(self.cx.me, overdue)
-            && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
+            && (holder == self.cx.me || self.slots.slot_count(self.cx) > 0);
         if can_run {
             return Vec::new();
         }
@@ -250,7 +250,7 @@ impl WorkMut<'_> {
         let is_own =
             cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
-        let first = self.work.agenda.get(TaskId { plan, index: overdue.tasks.start });
+        let first = self.agenda.get(TaskId { plan, index: overdue.tasks.start });
         let is_on_sale =
             first.is_some_and(|duty| duty.is_relayed) && known.can_move(overdue.tasks.start, block);
         if is_told || block.input_count == 0 && !is_own || is_on_sale {
@@ -341,7 +341,7 @@ impl WorkMut<'_> {
             && cell.needs_run(block.verify, self.cx.attempts())
             && !self.has_unsaved_result(cell);
         // Others wait for this node's unsaved result. If that is lost, it claims even a task that it must hand on.
-        let can_run = self.work.can_run(self.cx, block);
+        let can_run = self.slots.can_run(self.cx, block);
         if on_agenda || !(can_run || self.has_unsaved_result(cell)) {
             return Vec::new();
         }
@@ -386,7 +386,7 @@ impl WorkMut<'_> {
             return false;
         };
         let absence = self.cx.clocks.silence(lost, self.cx.now);
-        self.transport.contacts().meetings.iter().any(|(&node, meetings)| {
+        self.neighbours.contacts.meetings.iter().any(|(&node, meetings)| {
             meetings.parted.is_none_or(|at| self.cx.now - at < absence)
                 && self.cx.fleet.node(node).slots > 0
                 && !self.cx.suspects.is_silent(node)

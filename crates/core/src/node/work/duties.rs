@@ -1,6 +1,5 @@
 //! Keeping the agenda in line with the tokens that this node holds and the inputs that it has.
 
-mod arrears;
 mod reviews;
 mod riders;
 
@@ -8,15 +7,12 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-pub use self::arrears::Arrears;
-pub use self::reviews::Reviews;
-pub use self::riders::RideEnds;
-use super::agenda::{Duty, State};
+use super::WorkMut;
 use super::findings::awaits_rating;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::node::access::WorkMut;
-use crate::node::plans::{Inputs, Known};
+use crate::node::demand::{Duty, State};
+use crate::node::directory::{Inputs, Known};
 use crate::node::signals::Signal;
 use crate::plan::Block;
 
@@ -36,10 +32,10 @@ impl WorkMut<'_> {
     pub(super) fn work_off_arrears(&mut self) {
         self.end_rides();
         self.review_in_time();
-        while let Some((plan, tasks)) = self.work.agenda.arrears.next(&self.cx.limits) {
+        while let Some((plan, tasks)) = self.agenda.arrears.next(&self.cx.limits) {
             self.review_duties(plan, tasks);
         }
-        if self.work.agenda.arrears.end_step() {
+        if self.agenda.arrears.end_step() {
             self.cx.wake_at(self.cx.now + 1);
         }
     }
@@ -49,9 +45,9 @@ impl WorkMut<'_> {
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
         let (mut unrated, mut to_confirm, mut reviews) = (Vec::new(), Vec::new(), Vec::new());
-        let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
-        let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
-        if self.plans.standing().is_pending(plan) {
+        let mut arrears = std::mem::take(&mut self.agenda.arrears);
+        let ended = |tasks| self.agenda.within(plan, tasks).map(|(task, _)| (task, None));
+        if self.plans.standing.is_pending(plan) {
             updates.extend(ended(std::mem::take(&mut tasks)));
             // Its shared inputs are fetched meanwhile.
             self.cx.signal(Signal::DatasetLacking);
@@ -85,10 +81,10 @@ impl WorkMut<'_> {
                 let work = runtime * u64::from(width) * self.runs_to_go(block, cell);
                 // Whatever keeps the others from taking a task, it does not wait for them for ever.
                 let is_left = urgency.due > self.cx.mission_time()
-                    && (self.work.stand_ins_for(self.cx, block))
+                    && (self.slots.stand_ins_for(self.cx, block))
                         .any(|it| !self.has_had_turn(it, block, cell));
                 reviews.extend(is_left.then(|| (urgency.due, tasks.clone())));
-                let fits = self.work.is_able(self.cx, block)
+                let fits = self.slots.is_able(self.cx, block)
                     && !is_left
                     && !self.has_had_turn(self.cx.me, block, cell);
                 // The input of a task that cannot run where it lies is fetched. So is that of a claimed
@@ -112,7 +108,7 @@ impl WorkMut<'_> {
                 for index in tasks {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
-                        _ if self.work.slots.runs(task) => Some(State::Running),
+                        _ if self.slots.runs(task) => Some(State::Running),
                         Inputs::All if held && awaits_rating(block, cell) => {
                             unrated.push(task);
                             Some(State::Waiting)
@@ -135,7 +131,7 @@ impl WorkMut<'_> {
                         }
                         Inputs::NoLead if lead_was_here(cell) => Some(State::Short),
                         // A lead input that was here and has been evicted will not come unasked.
-                        Inputs::NoLead => Some(match self.work.agenda.get(task) {
+                        Inputs::NoLead => Some(match self.agenda.get(task) {
                             Some(duty) if duty.state != State::Waiting => State::Short,
                             _ if self.was_lead_put_here(known, index, block) => State::Short,
                             _ => State::Waiting,
@@ -143,7 +139,7 @@ impl WorkMut<'_> {
                     };
                     if state == Some(State::Misfit)
                         && cell.lacks_confirmation(block.verify)
-                        && self.work.agenda.get(task).is_none_or(|it| it.state != State::Misfit)
+                        && self.agenda.get(task).is_none_or(|it| it.state != State::Misfit)
                     {
                         to_confirm.push(task);
                     }
@@ -162,9 +158,9 @@ impl WorkMut<'_> {
                 }
             }
         }
-        self.work.agenda.arrears = arrears;
+        self.agenda.arrears = arrears;
         for (at, tasks) in reviews {
-            self.work.agenda.reviews.add(at, TaskId::range(plan, tasks));
+            self.agenda.reviews.add(at, TaskId::range(plan, tasks));
         }
         self.work.ratings.wanted.extend(unrated);
         self.work.offers.fresh.extend(to_confirm);
@@ -172,7 +168,7 @@ impl WorkMut<'_> {
         // A task that has come to wait for its lead input has its shared inputs fetched meanwhile.
         let lacks_input = |&(task, duty): &(TaskId, Option<Duty>)| match duty.map(|it| it.state) {
             Some(State::Waiting) => {
-                self.work.agenda.get(task).is_none() && known.plan.block(task.index).input_count > 1
+                self.agenda.get(task).is_none() && known.plan.block(task.index).input_count > 1
             }
             state => state == Some(State::Short),
         };
@@ -181,7 +177,7 @@ impl WorkMut<'_> {
         }
         for (task, duty) in updates {
             if has_chains {
-                self.work.agenda.chains.mark_stale(task);
+                self.agenda.chains.mark_stale(task);
             }
             if let Some(duty) = duty {
                 self.note_pressure(task, duty);
@@ -192,9 +188,9 @@ impl WorkMut<'_> {
                 continue;
             }
             if duty.is_none() {
-                self.work.slots.stop(task, &mut self.cx.step.effects);
+                self.slots.stop(task, &mut self.cx.step.effects);
             }
-            self.work.agenda.set(task, duty, self.cx.mission_time());
+            self.agenda.set(task, duty, self.cx.mission_time());
         }
         for (tasks, site) in strays {
             self.cx.hand_off(plan, tasks, site);

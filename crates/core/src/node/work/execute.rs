@@ -2,10 +2,8 @@
 
 mod checking;
 mod hosts;
-mod load;
 mod logs;
 mod measuring;
-mod occupancy;
 mod outputs;
 mod power;
 mod starting;
@@ -13,20 +11,19 @@ mod stopping;
 
 use std::collections::BTreeMap;
 
-use self::measuring::Measurements;
-use self::occupancy::Occupancy;
-pub use self::power::Curfew;
-use self::power::Meter;
-use self::starting::Waiting;
+pub use self::measuring::Measurements;
+pub use self::starting::Waiting;
+use super::WorkMut;
 use super::lost_runs::must_run_alone;
-use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
+use crate::ids::{Hash, JobId, NodeId, PackId, TaskId};
 use crate::io::{Effect, Job, Staged, Write, Yield};
 use crate::ledger::estimates::Factor;
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
-use crate::node::access::WorkMut;
+use crate::node::demand::Running;
+use crate::node::shelf::{Place, log_name};
 use crate::node::signals::Signal;
-use crate::node::storage::{Place, Tenant};
+use crate::node::storage::Tenant;
 use crate::pack::{Blob, Extent, Item, Label, Lineage, Origin, Provisional};
 use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
@@ -37,63 +34,14 @@ use crate::time::{Millis, SECOND};
 const OUTPUT_SHARE: u64 = 100;
 /// When flooding, a node starts this many neighbouring tasks before it jumps to another place.
 const FLOOD_STRIDE: u64 = 32;
-/// While jobs end this soon after they are handed over, a slot that waited for this node's next
-/// step would be idle for much of its time. So the driver gets this many jobs for each slot.
-const BRIEF_JOB: Millis = 10;
+/// While jobs are brief, the driver gets this many for each slot.
 const BRIEF_JOBS_A_SLOT: u32 = 4;
-/// After this many jobs in a row that it could not start or store, a node is stalled for so many beats.
-const STALL_SETBACKS: u32 = 3;
-const STALL_BEATS: u64 = 90;
-
-#[derive(Debug, Default)]
-pub struct Slots {
-    jobs: BTreeMap<JobId, Running>,
-    /// The inputs of the job that is being started, sorted.
-    opening: Vec<PackId>,
-    occupancy: Occupancy,
-    waiting: Waiting,
-    /// The running time that [stopping] has cost each task since its last checkpoint.
-    lost_to_stops: BTreeMap<TaskId, Millis>,
-    measurements: Measurements,
-    meter: Meter,
-    started: u64,
-    /// No job starts before this, because the last could not read or write.
-    resting_until: Millis,
-    /// The rests since a run was last stored.
-    setbacks: u32,
-    /// A lower number of slots, and when it ends.
-    throttle: Option<(u32, Millis)>,
-    last_was_brief: bool,
-}
 
 /// How a job's program ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
     Finished { unsure: bool },
     Failed,
-}
-
-#[derive(Clone, Debug)]
-struct Running {
-    name: String,
-    /// All that its process makes, if that is more than the one task.
-    outputs: Vec<TaskId>,
-    lineage: Lineage,
-    label: Label,
-    epoch: u32,
-    packs: Vec<PackId>,
-    handed_over: Millis,
-    ahead: bool,
-    stopping: bool,
-    /// It is on the [list](super::lost_runs) on disk, which is spared the coming and going of brief jobs.
-    listed: bool,
-    /// No other job may run beside it.
-    alone: bool,
-    keeps_checkpoints: bool,
-    /// Its slot is free, and its output is on its way to the disk.
-    exited: bool,
-    /// How long its program ran, once it has exited.
-    ran: Millis,
 }
 
 /// A job's inputs, as in [`Job`].
@@ -112,54 +60,9 @@ impl Sources {
     }
 }
 
-impl Running {
-    /// `None` for a check.
-    fn task(&self) -> Option<TaskId> {
-        (!self.lineage.run.is_check()).then_some(self.lineage.task)
-    }
-}
-
-impl Slots {
-    /// Frees the slot of a job whose program has ended.
-    pub fn vacate(&mut self, id: JobId, now: Millis) {
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.exited) {
-            job.exited = true;
-            job.ran = self.occupancy.leave(id, now);
-            self.last_was_brief = now - job.handed_over <= BRIEF_JOB;
-        }
-    }
-
-    /// The slots in use.
-    pub fn running(&self) -> u32 {
-        self.occupancy.used().cores
-    }
-
-    pub fn runs(&self, task: TaskId) -> bool {
-        self.jobs.values().any(|job| job.task() == Some(task) || job.outputs.contains(&task))
-    }
-
-    pub fn listed(&self) -> impl Iterator<Item = TaskId> + Clone {
-        self.jobs.values().filter(|job| job.listed && !job.stopping).map(|job| job.lineage.task)
-    }
-
-    pub fn reads(&self, pack: PackId) -> bool {
-        let mut read = self.jobs.values().map(|job| &job.packs).chain([&self.opening]);
-        read.any(|packs| packs.binary_search(&pack).is_ok())
-    }
-
-    pub(super) fn stop(&mut self, task: TaskId, effects: &mut Vec<Effect>) {
-        for (&id, job) in &mut self.jobs {
-            if job.task() == Some(task) && !std::mem::replace(&mut job.stopping, true) {
-                self.occupancy.stop(id);
-                effects.push(Effect::Stop(id));
-            }
-        }
-    }
-}
-
 impl WorkMut<'_> {
     pub(super) fn throttle(&mut self, slots: u32, lasting: Millis) {
-        self.work.slots.throttle = Some((slots, self.cx.now.saturating_add(lasting)));
+        self.slots.throttle = Some((slots, self.cx.now.saturating_add(lasting)));
         let until = self.cx.mission_time().saturating_add(lasting);
         self.cx.write(Write::Put(Record::Throttle(slots, until)));
         self.cx.pace.status_wanted = true;
@@ -171,14 +74,14 @@ impl WorkMut<'_> {
         let known = self.cx.ledger.throttles(self.cx.me).into_iter().flat_map(|known| &known.0);
         let began = known.filter(|it| it.until == until).map(|it| it.from).min().unwrap_or(0);
         let left = until.saturating_sub(self.cx.mission_time().max(began));
-        self.work.slots.throttle = Some((slots, left));
+        self.slots.throttle = Some((slots, left));
     }
 
     /// Brings the slots and the agenda up to date, before jobs are started.
     pub fn prepare_jobs(&mut self) {
-        if self.work.slots.throttle.is_some_and(|(_, until)| self.cx.is_due(until)) {
+        if self.slots.throttle.is_some_and(|(_, until)| self.cx.is_due(until)) {
             self.cx.write(Write::Delete(RecordKey::Throttle));
-            self.work.slots.throttle = None;
+            self.slots.throttle = None;
         }
 
         self.read_meter();
@@ -190,15 +93,15 @@ impl WorkMut<'_> {
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
-        let others = self.work.agenda.ready(lane)?.iter().copied();
+        let others = self.agenda.ready(lane)?.iter().copied();
         let mut tasks = self.first_in_lane(lane).into_iter().chain(others);
         tasks.find(|&task| !self.is_left_for_a_peer(task))
     }
 
     fn first_in_lane(&self, lane: LaneId) -> Option<TaskId> {
-        let ready = self.work.agenda.ready(lane)?;
+        let ready = self.agenda.ready(lane)?;
         // While the head of a chain waits, so does every step behind it.
-        if let Some(head) = self.work.agenda.chains.heads(lane).find(|it| ready.contains(it)) {
+        if let Some(head) = self.agenda.chains.heads(lane).find(|it| ready.contains(it)) {
             return Some(head);
         }
         let (first, last) = (*ready.first()?, *ready.last()?);
@@ -206,14 +109,14 @@ impl WorkMut<'_> {
             return self.costliest_to_move(ready);
         }
         // With no tokens to keep them apart, nodes must at least not all start at the same end.
-        let offset = digest_of(&(self.cx.start, self.work.slots.started / FLOOD_STRIDE)) as u32;
+        let offset = digest_of(&(self.cx.start, self.slots.started / FLOOD_STRIDE)) as u32;
         let index = first.index + offset % (last.index - first.index + 1);
         ready.range(TaskId { index, ..first }..).next().copied()
     }
 
     fn rest(&mut self) {
-        self.work.slots.resting_until = self.cx.now + self.cx.pace.tempo().max(SECOND);
-        self.work.slots.setbacks = self.work.slots.setbacks.saturating_add(1);
+        self.slots.resting_until = self.cx.now + self.cx.pace.tempo().max(SECOND);
+        self.slots.setbacks = self.slots.setbacks.saturating_add(1);
     }
 
     /// The size of those of a job's inputs that may be deleted at other times.
@@ -228,9 +131,9 @@ impl WorkMut<'_> {
         let room = self.storage.room_for(self.cx, Tenant::Output);
         let beside = room.saturating_sub(self.spare_bytes_of(packs));
         let bytes = if bytes <= room { bytes.min(beside) } else { bytes };
-        self.work.slots.opening.extend(packs);
+        self.slots.opening.extend(packs);
         let outcome = self.storage_mut().make_room_to_announce(bytes, Tenant::Output);
-        self.work.slots.opening.clear();
+        self.slots.opening.clear();
         outcome.ok()
     }
 
@@ -276,7 +179,7 @@ impl WorkMut<'_> {
 
         let cell = self.cx.ledger.task(task)?;
         let run = self.next_run(task);
-        let ahead = self.work.slots.running() >= self.work.slot_count(self.cx);
+        let ahead = self.slots.running() >= self.slots.slot_count(self.cx);
         let after_sync = self.work.roster.must_wait(cell);
         let running = Running {
             name: plan.name(task.index),
@@ -294,7 +197,7 @@ impl WorkMut<'_> {
             handed_over: self.cx.now,
             ahead,
             stopping: false,
-            listed: after_sync || !self.work.slots.last_was_brief,
+            listed: after_sync || !self.slots.last_was_brief,
             alone: must_run_alone(cell),
             keeps_checkpoints: self.cx.keeps_checkpoints(block),
             exited: false,
@@ -321,14 +224,14 @@ impl WorkMut<'_> {
         let (task, run, name, ahead) = (*task, *run, job.name.clone(), job.ahead);
         let plan = self.plans[&task.plan].plan.clone();
         let (block, share) = (plan.block(task.index), self.share_of(task));
-        let (id, expected) = (JobId(self.work.slots.started), self.cx.ledger.expected(block));
-        self.work.slots.started += 1;
-        self.work.slots.jobs.insert(id, job);
+        let (id, expected) = (JobId(self.slots.started), self.cx.ledger.expected(block));
+        self.slots.started += 1;
+        self.slots.jobs.insert(id, job);
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
         let kind = block.kind_in(&self.cx.fleet).to_owned();
         let suspendable =
             !run.is_check() && self.cx.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable);
-        self.work.slots.occupancy.occupy(
+        self.slots.occupancy.occupy(
             id,
             share,
             Occupant { urgency, width, ran: 0, left, suspendable },
@@ -382,14 +285,14 @@ impl WorkMut<'_> {
     }
 
     pub fn job_exited(&mut self, id: JobId) {
-        self.work.slots.vacate(id, self.cx.now);
+        self.slots.vacate(id, self.cx.now);
     }
 
     pub fn job_aborted(&mut self, id: JobId) {
         self.check_ended(id, &[], false);
-        let Some(job) = self.work.slots.jobs.remove(&id) else { return };
-        self.work.slots.occupancy.leave(id, self.cx.now);
-        self.work.slots.last_was_brief = false;
+        let Some(job) = self.slots.jobs.remove(&id) else { return };
+        self.slots.occupancy.leave(id, self.cx.now);
+        self.slots.last_was_brief = false;
         if !job.stopping && !job.ahead {
             self.rest();
         }
@@ -399,7 +302,7 @@ impl WorkMut<'_> {
     /// Ends a job that left nothing to store, or `bytes` that there is no room for.
     pub fn job_lost(&mut self, id: JobId, bytes: Option<u64>) {
         self.check_ended(id, &[], false);
-        if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
+        if let Some(job) = self.slots.jobs.get(&id).filter(|job| !job.stopping) {
             let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
             // The output needs room beside the inputs, though they may be deleted at other times.
             let beside = self.spare_bytes_of(&job.packs);
@@ -421,19 +324,19 @@ impl WorkMut<'_> {
         if self.check_ended(id, &[Yield { bytes, blob, failed }], unsure) {
             return;
         }
-        let wanted = self.work.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
+        let wanted = self.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
         let size = self.cx.full_size(blob.size);
         if !wanted || self.storage_mut().make_room(size, Tenant::Output).is_err() {
             self.cx.effect(Effect::Discard(bytes));
             return self.job_lost(id, Some(size));
         }
-        self.work.slots.vacate(id, self.cx.now);
+        self.slots.vacate(id, self.cx.now);
         let Some(Running { name, lineage, mut label, epoch, ran, keeps_checkpoints, .. }) =
-            self.work.slots.jobs.remove(&id)
+            self.slots.jobs.remove(&id)
         else {
             return;
         };
-        self.work.slots.setbacks = 0;
+        self.slots.setbacks = 0;
         let block = self.plans.get(&lineage.task.plan).map(|it| it.plan.block(lineage.task.index));
         let is_computed = !failed && !blob.is_empty_result();
         let is_distrusted = self.work.checks.is_faulty(self.cx.me)
@@ -475,16 +378,4 @@ impl WorkMut<'_> {
             self.measure_run(task, ran, size);
         }
     }
-}
-
-pub const LOGS: &str = ".log/";
-
-/// The dataset that tells how a run failed.
-pub fn log_name(task: &str, run: RunId) -> String {
-    format!("{LOGS}{task}/{run}")
-}
-
-/// The task that a [`log_name`] is for.
-pub fn logged_task(name: &str) -> Option<&str> {
-    Some(name.strip_prefix(LOGS)?.rsplit_once('/')?.0)
 }

@@ -9,121 +9,18 @@
 
 mod takers;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::WorkMut;
 use crate::fleet::Fleet;
 use crate::ids::{PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Cause, Failure, Run, TaskCell};
-use crate::ledger::values::{Appetite, Trouble, Troubles, next_revision};
+use crate::ledger::values::{Appetite, Troubles, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::WorkMut;
+use crate::node::demand::Excused;
 use crate::node::storage::Tenant;
-use crate::plan::Block;
-use crate::time::{HOUR, Millis, SECOND};
-
-/// A node with a long streak waits for a task's runtime before it tries the kind again, but at least
-/// this long, and twice as long each time.
-const SHORTEST_REST: Millis = 10 * SECOND;
-const LONGEST_REST: Millis = 2 * HOUR;
-
-/// This node's failed runs that it may yet excuse.
-#[derive(Debug, Default)]
-pub struct Failures {
-    /// By kind.
-    streaks: BTreeMap<String, Streak>,
-    /// The tasks whose runs it had no room for, with the bytes that each needed.
-    cramped: BTreeMap<TaskId, u64>,
-}
-
-/// The failures of one kind since this node last finished a task of it.
-#[derive(Debug, Default)]
-struct Streak {
-    length: u8,
-    runs: BTreeMap<TaskId, RunId>,
-    /// Another node has finished one of them.
-    to_blame: bool,
-    appetite: Appetite,
-    /// When it takes probes again, and how often it has done so.
-    resting_until: Option<Millis>,
-    rests: u32,
-}
-
-impl Streak {
-    fn rest(&mut self, appetite: Appetite, block: &Block, now: Millis) {
-        if appetite > self.appetite {
-            let rest = block.runtime.clamp(SHORTEST_REST, LONGEST_REST) << self.rests.min(16);
-            (self.appetite, self.resting_until) = (appetite, Some(now + rest.min(LONGEST_REST)));
-        }
-    }
-}
-
-type Excused = Vec<(TaskId, RunId)>;
-
-impl Failures {
-    pub fn is_resting(&self, kind: &str) -> bool {
-        self.appetite(kind) == Appetite::Nothing
-    }
-
-    fn appetite(&self, kind: &str) -> Appetite {
-        self.streaks.get(kind).map_or(Appetite::Probes, |streak| streak.appetite)
-    }
-
-    /// Gives the streak's tasks if this failure has made it long.
-    fn add(
-        &mut self,
-        (kind, block): (&str, &Block),
-        (task, run): (TaskId, RunId),
-        appetite: Appetite,
-        now: Millis,
-    ) -> Vec<TaskId> {
-        let streak = self.streaks.entry(kind.into()).or_default();
-        // One task that fails again and again says nothing of the node.
-        let is_another = streak.runs.insert(task, run).is_none();
-        let is_news = is_another && streak.length + 1 == Trouble::STREAK;
-        streak.length = (streak.length + u8::from(is_another)).min(Trouble::STREAK);
-        if streak.length == Trouble::STREAK {
-            streak.rest(appetite, block, now);
-        }
-        streak.runs.keys().copied().take_while(|_| is_news).collect()
-    }
-
-    /// Ends a streak. A node that was to blame for its start was to blame for the rest too.
-    fn recover(&mut self, kind: &str) -> Option<Excused> {
-        let streak = self.streaks.remove(kind)?;
-        Some(streak.runs.into_iter().filter(|_| streak.to_blame).collect())
-    }
-
-    /// One of these tasks that is part of a long streak, and that another node has finished.
-    fn evidence(&self, tasks: Range<TaskId>, finished: impl Fn(TaskId) -> bool) -> Option<TaskId> {
-        let long = self.streaks.values().filter(|streak| streak.length >= Trouble::STREAK);
-        long.flat_map(|streak| streak.runs.range(tasks.clone()))
-            .map(|(&t, _)| t)
-            .find(|&t| finished(t))
-    }
-
-    fn take_blame(&mut self, kind: &str, block: &Block, now: Millis) -> Excused {
-        let streak = self.streaks.entry(kind.into()).or_default();
-        streak.to_blame = true;
-        streak.rest(Appetite::Nothing, block, now);
-        std::mem::take(&mut streak.runs).into_iter().collect()
-    }
-
-    fn troubles(&self, fleet: &Fleet) -> Vec<Trouble> {
-        let trouble = |(kind, streak): (&String, &Streak)| Trouble {
-            kind: kind.clone(),
-            streak: streak.length,
-            to_blame: streak.to_blame,
-            appetite: streak.appetite,
-        };
-        let absent = fleet.kinds.iter().filter(|(_, kind)| kind.absent);
-        let lacks = absent.map(|(name, _)| Trouble::lack_of_program(name.clone()));
-        let all = self.streaks.iter().map(trouble).chain(lacks);
-        BTreeMap::from_iter(all.map(|it| (it.kind.clone(), it))).into_values().collect()
-    }
-}
 
 fn lacked_room(run: &Run) -> bool {
     run.cause().is_some_and(Cause::is_lack_of_room)
@@ -135,21 +32,22 @@ impl WorkMut<'_> {
         let epoch = self.cx.ledger.task(task).map_or(0, |cell| cell.epoch());
         self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, failure.into()));
         if failure.cause.is_lack_of_room() {
-            self.work.failures.cramped.insert(task, needed);
+            self.slots.failures.cramped.insert(task, needed);
         }
         let Some(known) = self.plans.get(&task.plan).filter(|_| !failure.excused) else {
             return;
         };
         let block = known.plan.block(task.index);
         let kind = block.kind_in(&self.cx.fleet).to_owned();
-        let before = self.work.failures.appetite(&kind);
+        let before = self.slots.failures.appetite(&kind);
         let is_to_blame = |node| self.trouble(node, block).is_some_and(|trouble| trouble.to_blame);
         let mut failures = self.cx.ledger.task(task).into_iter().flat_map(|cell| cell.failures());
         // That says nothing new of this node, if the task has failed on one that is not to blame too.
         let is_still_broken = failures.all(|run| is_to_blame(run.id.start.node));
         drop(failures);
         let appetite = if is_still_broken { Appetite::Nothing } else { Appetite::Leftovers };
-        let newly_long = self.work.failures.add((&kind, block), (task, run), appetite, self.cx.now);
+        let newly_long =
+            self.slots.failures.add((&kind, block), (task, run), appetite, self.cx.now);
         if is_still_broken && before != Appetite::Nothing {
             self.review_all_duties();
         }
@@ -159,14 +57,14 @@ impl WorkMut<'_> {
         }
         self.publish_troubles();
         // Failing takes no time, so this node looks idle, and peers must hear why before they see that.
-        if self.work.failures.appetite(&kind) > before {
+        if self.slots.failures.appetite(&kind) > before {
             self.cx.push_soon();
         }
     }
 
     /// Another program gets a fresh trial.
     pub fn forget_failures_of_changed_kinds(&mut self, old: &Fleet) {
-        self.work
+        self.slots
             .failures
             .streaks
             .retain(|kind, _| self.cx.fleet.kinds.get(kind) == old.kinds.get(kind));
@@ -174,13 +72,13 @@ impl WorkMut<'_> {
     }
 
     pub(super) fn run_finished(&mut self, task: TaskId) {
-        if self.work.failures.streaks.is_empty() {
+        if self.slots.failures.streaks.is_empty() {
             return;
         }
         let plan = self.plans[&task.plan].plan.clone();
         let kind = plan.block(task.index).kind_in(&self.cx.fleet);
-        let was_resting = self.work.failures.is_resting(kind);
-        if let Some(excused) = self.work.failures.recover(kind) {
+        let was_resting = self.slots.failures.is_resting(kind);
+        if let Some(excused) = self.slots.failures.recover(kind) {
             self.excuse(excused);
             self.publish_troubles();
             if was_resting {
@@ -192,13 +90,13 @@ impl WorkMut<'_> {
     /// Takes the blame for a streak, if another node has finished one of these tasks of it.
     pub fn weigh_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
         let finished = |task| self.is_shown_sound(task);
-        let Some(task) = self.work.failures.evidence(TaskId::range(plan, tasks), finished) else {
+        let Some(task) = self.slots.failures.evidence(TaskId::range(plan, tasks), finished) else {
             return;
         };
         let block = self.plans[&plan].plan.block(task.index).clone();
         let kind = block.kind_in(&self.cx.fleet);
-        let was_resting = self.work.failures.is_resting(kind);
-        let excused = self.work.failures.take_blame(kind, &block, self.cx.now);
+        let was_resting = self.slots.failures.is_resting(kind);
+        let excused = self.slots.failures.take_blame(kind, &block, self.cx.now);
         self.excuse(excused);
         self.publish_troubles();
         if !was_resting {
@@ -228,10 +126,10 @@ impl WorkMut<'_> {
 
     /// Tries a kind again once its rest is over.
     fn end_rests(&mut self) {
-        let rests = self.work.failures.streaks.values().filter_map(|streak| streak.resting_until);
+        let rests = self.slots.failures.streaks.values().filter_map(|streak| streak.resting_until);
         if rests.min().is_some_and(|end| self.cx.is_due(end)) {
             let now = self.cx.now;
-            for streak in self.work.failures.streaks.values_mut() {
+            for streak in self.slots.failures.streaks.values_mut() {
                 if streak.resting_until.take_if(|end| *end <= now).is_some() {
                     (streak.appetite, streak.rests) = (Appetite::Probes, streak.rests + 1);
                 }
@@ -252,12 +150,12 @@ impl WorkMut<'_> {
 
     /// Excuses the runs that lacked room, and would now fit.
     pub fn excuse_cramped(&mut self) {
-        if self.work.failures.cramped.is_empty() {
+        if self.slots.failures.cramped.is_empty() {
             return;
         }
         let (room, ledger) = (self.storage.room_for(self.cx, Tenant::Output), &self.cx.ledger);
-        self.work.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
-        let fitting = self.work.failures.cramped.extract_if(.., |_, needed| *needed <= room);
+        self.slots.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
+        let fitting = self.slots.failures.cramped.extract_if(.., |_, needed| *needed <= room);
         let is_ours = |run: &&Run| run.id.start.node == self.cx.me && lacked_room(run);
         let runs = fitting.flat_map(|(task, _)| {
             let failures = ledger.task(task).into_iter().flat_map(|cell| cell.failures());
@@ -275,7 +173,7 @@ impl WorkMut<'_> {
                 if cell.failures().any(|run| is_ours(run) && lacked_room(run)) {
                     let needs =
                         |index| (TaskId { plan, index }, known.plan.block(index).output_bytes);
-                    self.work.failures.cramped.extend(tasks.map(needs));
+                    self.slots.failures.cramped.extend(tasks.map(needs));
                 }
             }
         }
@@ -285,7 +183,7 @@ impl WorkMut<'_> {
     /// Also replaces a card from before a rollback that has come back.
     pub fn publish_troubles(&mut self) {
         let (value, published) =
-            (self.work.failures.troubles(&self.cx.fleet), self.cx.ledger.troubles(self.cx.me));
+            (self.slots.failures.troubles(&self.cx.fleet), self.cx.ledger.troubles(self.cx.me));
         if published.map_or(&[][..], |troubles| &troubles.value) != value {
             let revision = next_revision(published.map(|troubles| troubles.revision));
             let troubles = Shard::Troubles(Shared::new(Troubles { revision, value }));

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use super::WorkMut;
 use crate::ids::TaskId;
 use crate::io::screen::{Finding, Missing, Question, Screen};
 use crate::io::{Effect, Job};
 use crate::ledger::task::{Orders, TaskCell};
-use crate::node::access::WorkMut;
 use crate::plan::Block;
 
 /// The most findings that the driver reads at once.
@@ -91,7 +91,7 @@ impl WorkMut<'_> {
         while self.work.ratings.asked.len() < MOST_ASKED
             && let Some(task) = self.work.ratings.wanted.pop_first()
         {
-            if self.work.agenda.get(task).is_none() || !self.work.ratings.asked.insert(task) {
+            if self.agenda.get(task).is_none() || !self.work.ratings.asked.insert(task) {
                 continue;
             }
             match self.question(task) {

@@ -3,38 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Work;
-use super::agenda::{Duty, State};
 use crate::ids::{NameKey, TaskId};
-use crate::node::context::Context;
-use crate::node::plans::{Inputs, Known, Plans};
-use crate::node::storage::Storage;
-use crate::node::transport::Transport;
+use crate::node::demand::{Agenda, Duty, State};
+use crate::node::directory::{Inputs, Known};
+use crate::node::storage::{Storage, Summary};
 use crate::recount::{Outcome, agrees};
 
 impl Work {
-    pub fn check_invariants(
-        &self,
-        cx: &Context,
-        storage: &Storage,
-        plans: &Plans,
-        transport: &Transport,
-    ) -> Outcome {
-        if let Some(peer) = self.earmarks.keys().find(|it| !transport.peers().contains_key(it)) {
+    pub fn check_invariants(&self, node: Summary<'_>) -> Outcome {
+        let Summary { cx, storage, plans, agenda, slots, neighbours } = node;
+        if let Some(peer) = self.earmarks.keys().find(|it| !neighbours.peers.contains_key(it)) {
             return Err(format!("keeps work for {peer:?}, to which it has no link"));
         }
-        let tasks = |(&plan, known): (_, &Known)| self.agenda.within(plan, 0..known.header.tasks);
+        let tasks = |(&plan, known): (_, &Known)| agenda.within(plan, 0..known.header.tasks);
         let duties: Vec<_> = plans.iter().flat_map(tasks).collect();
-        self.check_lanes(&duties)?;
-        if !self.agenda.chains.is_stale() {
-            self.check_chains()?;
+        check_lanes(agenda, &duties)?;
+        if !agenda.chains.is_stale() {
+            check_chains(agenda)?;
         }
         for (task, duty) in duties {
             if !cx.habits.flood && cx.ledger.task(task).and_then(|it| it.holder()) != Some(cx.me) {
                 return Err(format!("means to run {task:?} without its token"));
-            } else if (duty.state == State::Running) != self.slots.runs(task) {
+            } else if (duty.state == State::Running) != slots.runs(task) {
                 return Err(format!("takes {task:?} for {:?}, against its jobs", duty.state));
             }
-            if self.agenda.arrears.is_empty() {
+            if agenda.arrears.is_empty() {
                 check_inputs(
                     storage,
                     &plans[&task.plan],
@@ -46,69 +39,62 @@ impl Work {
         }
         Ok(())
     }
+}
 
-    fn check_chains(&self) -> Outcome {
-        let (agenda, chains) = (&self.agenda, &self.agenda.chains);
-        let (mut queued, mut heads, mut left) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
-        for (task, step) in chains.steps() {
-            let waits = |duty: &Duty| matches!(duty.state, State::Waiting | State::Short);
-            let duty = agenda.get(task).filter(waits).map(|duty| (duty.lane(), duty.work));
-            agrees(&format!("the duty of the step {task:?}"), Some((step.lane, step.work)), duty)?;
-            let before = agenda.get(step.before).map(|duty| duty.filed_as());
-            let is_queued = matches!(before, Some(State::Ready | State::Running))
-                || chains.is_queued(step.before);
-            agrees(&format!("whether {task:?} is queued"), chains.is_queued(task), is_queued)?;
-            *queued.entry(step.lane).or_default() += if is_queued { step.work } else { 0 };
-            if before == Some(State::Ready) {
-                heads.insert(step.before);
-            }
-            if before.is_none() {
-                left.insert(task);
-            }
+fn check_chains(agenda: &Agenda) -> Outcome {
+    let chains = &agenda.chains;
+    let (mut queued, mut heads, mut left) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    for (task, step) in chains.steps() {
+        let waits = |duty: &Duty| matches!(duty.state, State::Waiting | State::Short);
+        let duty = agenda.get(task).filter(waits).map(|duty| (duty.lane(), duty.work));
+        agrees(&format!("the duty of the step {task:?}"), Some((step.lane, step.work)), duty)?;
+        let before = agenda.get(step.before).map(|duty| duty.filed_as());
+        let is_queued =
+            matches!(before, Some(State::Ready | State::Running)) || chains.is_queued(step.before);
+        agrees(&format!("whether {task:?} is queued"), chains.is_queued(task), is_queued)?;
+        *queued.entry(step.lane).or_default() += if is_queued { step.work } else { 0 };
+        if before == Some(State::Ready) {
+            heads.insert(step.before);
         }
-        let in_line = agenda.lanes().flat_map(|lane| chains.heads(lane.id));
-        agrees("the heads of its chains", in_line.collect(), heads)?;
-        agrees("the steps that were left behind", &chains.left_behind, &left)?;
-        agenda.lanes().try_for_each(|lane| {
-            let work = queued.get(&lane.id).copied().unwrap_or(0);
-            agrees("the queued work of a lane", chains.queued_work(lane.id), work)
-        })
+        if before.is_none() {
+            left.insert(task);
+        }
     }
+    let in_line = agenda.lanes().flat_map(|lane| chains.heads(lane.id));
+    agrees("the heads of its chains", in_line.collect(), heads)?;
+    agrees("the steps that were left behind", &chains.left_behind, &left)?;
+    agenda.lanes().try_for_each(|lane| {
+        let work = queued.get(&lane.id).copied().unwrap_or(0);
+        agrees("the queued work of a lane", chains.queued_work(lane.id), work)
+    })
+}
 
-    fn check_lanes(&self, duties: &[(TaskId, Duty)]) -> Outcome {
-        let agenda = &self.agenda;
-        agrees("its number of duties", agenda.len(), duties.len())?;
-        let duties = &Vec::from_iter(duties.iter().copied().filter(|(_, duty)| !duty.rides));
-        let those = |state| -> BTreeSet<_> {
-            duties
-                .iter()
-                .filter(|(_, duty)| duty.filed_as() == state)
-                .map(|&(task, _)| task)
-                .collect()
-        };
-        agrees("the tasks that lack inputs", &agenda.short, &those(State::Short))?;
-        agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
-        agrees("the tasks that it puts off", &agenda.put_off, &those(State::PutOff))?;
-        let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flatten();
-        agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
-        agrees(
-            "the tasks that it could hand on",
-            agenda.groups.tasks().collect(),
-            those(State::Ready),
-        )?;
-        let mut work = BTreeMap::<_, [_; 2]>::new();
-        for (_, duty) in duties {
-            match duty.filed_as() {
-                State::Ready => work.entry(duty.lane()).or_default()[0] += duty.work,
-                State::Waiting | State::Short => {
-                    work.entry(duty.lane()).or_default()[1] += duty.work
-                }
-                _ => {}
-            }
+fn check_lanes(agenda: &Agenda, duties: &[(TaskId, Duty)]) -> Outcome {
+    agrees("its number of duties", agenda.len(), duties.len())?;
+    let duties = &Vec::from_iter(duties.iter().copied().filter(|(_, duty)| !duty.rides));
+    let those = |state| -> BTreeSet<_> {
+        duties.iter().filter(|(_, duty)| duty.filed_as() == state).map(|&(task, _)| task).collect()
+    };
+    agrees("the tasks that lack inputs", &agenda.short, &those(State::Short))?;
+    agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
+    agrees("the tasks that it puts off", &agenda.put_off, &those(State::PutOff))?;
+    let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flatten();
+    agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
+    agrees(
+        "the tasks that it could hand on",
+        agenda.groups.tasks().collect(),
+        those(State::Ready),
+    )?;
+    let mut work = BTreeMap::<_, [_; 2]>::new();
+    for (_, duty) in duties {
+        match duty.filed_as() {
+            State::Ready => work.entry(duty.lane()).or_default()[0] += duty.work,
+            State::Waiting | State::Short => work.entry(duty.lane()).or_default()[1] += duty.work,
+            _ => {}
         }
-        let lanes = agenda.bare_lanes().map(|lane| (lane.id, [lane.ready, lane.waiting]));
-        agrees("the work of its lanes", lanes.collect(), work)
     }
+    let lanes = agenda.bare_lanes().map(|lane| (lane.id, [lane.ready, lane.waiting]));
+    agrees("the work of its lanes", lanes.collect(), work)
 }
 
 fn check_inputs(

@@ -12,10 +12,11 @@
 
 use std::collections::BTreeSet;
 
+use super::WorkMut;
 use crate::ids::{NodeId, RunId, StartId, TaskId};
 use crate::io::Write;
-use crate::ledger::task::{Cause, Failure, Run, TaskCell};
-use crate::node::access::WorkMut;
+use crate::ledger::task::{Cause, Failure, TaskCell};
+use crate::node::context::{lost_runs, retrial};
 use crate::record::{Record, RecordKey};
 use crate::time::{HOUR, Millis};
 
@@ -74,27 +75,12 @@ impl Roster {
     }
 }
 
-fn lost_runs(cell: &TaskCell) -> impl Iterator<Item = (&Run, Failure)> {
-    let failures = cell.runs.iter().filter_map(|run| Some((run, run.failure()?)));
-    failures.filter(|(_, failure)| failure.cause == Cause::Lost)
-}
-
 fn losses(cell: &TaskCell) -> impl Iterator<Item = NodeId> {
     lost_runs(cell).map(|(run, _)| run.id.start.node)
 }
 
 pub fn must_run_alone(cell: &TaskCell) -> bool {
     losses(cell).count() >= INNOCENT_LOSSES
-}
-
-/// The fact that gives a task its attempts back, until it has had a whole round of them back. So a
-/// stray loss long ago does not use up the retrial.
-pub fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
-    if lost_runs(cell).filter(|(_, loss)| loss.retried).count() >= attempts {
-        return None;
-    }
-    let runs = lost_runs(cell).filter(|(_, loss)| loss.counts()).filter_map(|it| it.0.retried());
-    Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
 }
 
 impl WorkMut<'_> {
@@ -161,11 +147,11 @@ impl WorkMut<'_> {
 
     /// Their wait ends once this node has stayed up, or a peer's clocks show that it has been too long.
     pub(super) fn take_up_put_off_tasks(&mut self) {
-        if self.work.agenda.put_off.is_empty() {
+        if self.agenda.put_off.is_empty() {
             return;
         }
         self.cx.wake_at(STEADY);
-        for task in self.work.agenda.put_off.clone() {
+        for task in self.agenda.put_off.clone() {
             if self.cx.ledger.task(task).is_none_or(|cell| !self.must_put_off(cell)) {
                 self.review_duties(task.plan, task.alone());
             }

@@ -1,6 +1,5 @@
 //! Work: the tasks whose tokens this node holds, which it runs, hands on or takes from others.
 
-mod agenda;
 mod checks;
 mod claims;
 mod duties;
@@ -15,25 +14,26 @@ mod throttles;
 
 use std::collections::BTreeMap;
 
-use self::agenda::Agenda;
-pub use self::agenda::State;
 use self::checks::Checks;
-use self::execute::Slots;
-pub use self::execute::{Curfew, End, LOGS, log_name, logged_task};
-use self::failures::Failures;
+pub use self::execute::End;
+use self::execute::{Measurements, Waiting};
 use self::lost_runs::Roster;
-pub use self::lost_runs::retrial;
 use self::repeats::Offers;
 pub use self::sharing::Earmarks;
 use self::throttles::Throttling;
+use super::context::Context;
+use super::demand::{Agenda, Requests, Slots};
+use super::directory::Directory;
+use super::names::{Lookup, Names};
+use super::neighbours::Neighbours;
+use super::storage::{Storage, StorageMut, Summary};
 use crate::ids::NodeId;
 
 #[derive(Default)]
 pub struct Work {
-    agenda: Agenda,
-    slots: Slots,
     throttling: Throttling,
-    failures: Failures,
+    waiting: Waiting,
+    measurements: Measurements,
     checks: Checks,
     roster: Roster,
     offers: Offers,
@@ -43,19 +43,41 @@ pub struct Work {
 }
 
 impl Work {
-    pub fn agenda(&self) -> &Agenda {
-        &self.agenda
-    }
-
     pub fn checks(&self) -> &Checks {
         &self.checks
     }
 
-    pub fn slots(&self) -> &Slots {
-        &self.slots
-    }
-
     pub fn earmarks(&self) -> &BTreeMap<NodeId, Earmarks> {
         &self.earmarks
+    }
+}
+
+/// Work keeps the [`Agenda`] and the [`Slots`], stores its outputs, and holds back a task whose input
+/// it may not read.
+pub struct WorkMut<'a> {
+    pub work: &'a mut Work,
+    pub agenda: &'a mut Agenda,
+    pub slots: &'a mut Slots,
+    pub plans: &'a mut Directory,
+    pub storage: &'a mut Storage,
+    pub cx: &'a mut Context,
+    pub requests: &'a Requests,
+    pub neighbours: &'a Neighbours,
+    pub names: &'a Names,
+}
+
+impl WorkMut<'_> {
+    pub fn storage_mut(&mut self) -> StorageMut<'_> {
+        let Self { storage, cx, plans, requests, agenda, slots, neighbours, .. } = self;
+        StorageMut { storage, cx, plans, requests, agenda, slots, neighbours }
+    }
+
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup { cx: self.cx, shelf: self.storage.shelf(), plans: self.plans, names: self.names }
+    }
+
+    pub fn summary(&self) -> Summary<'_> {
+        let Self { cx, storage, plans, agenda, slots, neighbours, .. } = self;
+        Summary { cx, storage, plans, agenda, slots, neighbours }
     }
 }

@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::WorkMut;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::node::access::WorkMut;
 use crate::plan::Block;
 use crate::time::{Millis, SECOND};
 

@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 pub use self::haste::Haste;
-use super::agenda::{Duty, State};
+use super::WorkMut;
 use crate::ids::{NodeId, PackId, TaskId};
-use crate::node::access::WorkMut;
+use crate::node::demand::{Duty, State};
 use crate::node::signals::Signal;
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
@@ -123,7 +123,7 @@ impl Earmarks {
 impl WorkMut<'_> {
     /// Decides afresh what to give a peer that has just said how busy it is.
     pub fn share(&mut self, to: NodeId, taken: Millis) {
-        let Some(peer) = self.transport.peers().get(&to) else { return };
+        let Some(peer) = self.neighbours.peers.get(&to) else { return };
         let mut earmarks = self.work.earmarks.remove(&to).unwrap_or_default();
         let load = earmarks.corrected(peer.load.clone().unwrap_or_default(), taken);
         (earmarks.groups, earmarks.steps, earmarks.packs) = Default::default();
@@ -131,17 +131,15 @@ impl WorkMut<'_> {
         if load.slots > 0 {
             let fits =
                 |bytes, offered_by| offered_by == Some(to) || bytes <= load.result_room_bytes;
-            let stuck = self
-                .work
-                .agenda
-                .misfits
-                .iter()
-                .copied()
-                .chain(self.names.blocked_tasks(self.plans, self.work, fits));
+            let stuck = self.agenda.misfits.iter().copied().chain(self.requests.blocked_tasks(
+                self.plans,
+                &self.agenda,
+                fits,
+            ));
             self.earmark(&mut earmarks, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         self.earmark_left_behind(&mut earmarks, to);
-        if (load.slots > 0 || self.is_dealer(to)) && self.work.agenda.has_ready() {
+        if (load.slots > 0 || self.is_dealer(to)) && self.agenda.has_ready() {
             self.sort_groups();
             let lading = self.lading(to);
             let grants = self.cx.policy.borrow_mut().share(
@@ -151,7 +149,7 @@ impl WorkMut<'_> {
                 &lading.freight(),
             );
             for (lane, work) in grants {
-                let is_head = |&task: &TaskId| self.work.agenda.chains.is_head(task);
+                let is_head = |&task: &TaskId| self.agenda.chains.is_head(task);
                 // A chain that is split waits for a result to come back, so plain tasks go first.
                 let tasks = || lading.tasks(lane).take(ROUND_TASKS);
                 let tasks = tasks().filter(|it| !is_head(it)).chain(tasks().filter(is_head));
@@ -165,9 +163,9 @@ impl WorkMut<'_> {
 
     /// Earmarks a misfit for the first peer that may have it and could begin it at once.
     pub(super) fn earmark_for_idle_peer(&mut self, task: TaskId) -> Option<NodeId> {
-        self.work.agenda.get(task).filter(|duty| duty.state == State::Misfit)?;
+        self.agenda.get(task).filter(|duty| duty.state == State::Misfit)?;
         let has_free_slot = |(node, earmarks): &(&NodeId, &Earmarks)| {
-            let load = self.transport.peers().get(node).and_then(|peer| peer.load.as_ref());
+            let load = self.neighbours.peers.get(node).and_then(|peer| peer.load.as_ref());
             load.is_some_and(|load| {
                 load.running as usize + earmarks.on_their_way() < load.slots as usize
                     && load.lanes.iter().all(|lane| lane.ready == 0)
@@ -200,7 +198,7 @@ impl WorkMut<'_> {
         let mut probes = 0;
         let mut inputs = 0;
         for task in tasks {
-            let Some(duty) = self.work.agenda.get(task) else { continue };
+            let Some(duty) = self.agenda.get(task) else { continue };
             let Some(left) = work.checked_sub(duty.work).filter(|_| inputs < ROUND_INPUTS) else {
                 return;
             };
@@ -212,7 +210,7 @@ impl WorkMut<'_> {
                 if left < behind / 2 {
                     return;
                 }
-                let mut chain = self.reach(self.work.agenda.chains.after(task), to, &mut inputs);
+                let mut chain = self.reach(self.agenda.chains.after(task), to, &mut inputs);
                 chain.insert(0, (task, packs));
                 earmarks.add(chain, duty.urgency);
                 work = left.saturating_sub(behind);
@@ -235,7 +233,7 @@ impl WorkMut<'_> {
     }
 
     fn peer_has(&self, to: NodeId, pack: PackId) -> bool {
-        self.transport.peers().get(&to).is_some_and(|peer| peer.send_queue.known_to_have(pack))
+        self.neighbours.peers.get(&to).is_some_and(|peer| peer.send_queue.known_to_have(pack))
             || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
     }
 
@@ -249,7 +247,7 @@ impl WorkMut<'_> {
 
     /// Takes the tasks that can go now out of their groups.
     fn take_due(&self, groups: &mut Vec<(Packs, Vec<TaskId>)>, to: NodeId) -> Vec<(TaskId, Duty)> {
-        let agenda = &self.work.agenda;
+        let agenda = &self.agenda;
         let (mut duties, mut going) = (Vec::new(), BTreeSet::new());
         for (packs, tasks) in groups.iter_mut() {
             if !packs.iter().all(|&pack| self.peer_has(to, pack)) {
@@ -296,7 +294,7 @@ impl WorkMut<'_> {
         duties.dedup_by_key(|&mut (task, _)| task);
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
             let (first, duty) = span[0];
-            self.work.agenda.note_handoff(duty.lane(), self.cx.mission_time());
+            self.agenda.note_handoff(duty.lane(), self.cx.mission_time());
             self.cx.hand_off(first.plan, first.index..first.index + span.len() as u32, to);
         }
         Some(work)

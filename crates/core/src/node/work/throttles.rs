@@ -1,12 +1,12 @@
 //! Throttles that are set ahead, or from another node. Once one begins, the local clock times it.
 
+use super::WorkMut;
 use crate::ids::NodeId;
 use crate::io::Refusal;
 use crate::ledger::runs::Shared;
 use crate::ledger::throttles::{Throttle, Throttles};
 use crate::ledger::values::hybrid_timestamp;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::WorkMut;
 use crate::time::Millis;
 
 /// The throttle that this start took up last.

@@ -7,9 +7,9 @@ use std::ops::Range;
 use super::Subject;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::task::{Marks, TaskCell};
+use crate::node::context::live_runs;
+use crate::node::directory::Inputs;
 use crate::node::inspect::Inspector;
-use crate::node::inspect::stage::live_runs;
-use crate::node::plans::Inputs;
 use crate::time::{MINUTE, Millis};
 
 /// The lead inputs that one outlook follows back to their makers, and the tasks that stand for one run.

@@ -7,7 +7,7 @@ use crate::ids::{NodeId, PackId, StartId};
 use crate::io::mail::MailEffect;
 use crate::io::{Effect, Write};
 use crate::ledger::runs::digest_of;
-use crate::node::access::NamesMut;
+use crate::node::names::NamesMut;
 use crate::record::Record;
 
 /// So many packs share their entries, since the list is kept for good.

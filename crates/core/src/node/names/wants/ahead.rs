@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use crate::ids::{NameKey, PlanId, TaskId};
-use crate::node::access::NamesMut;
-use crate::node::work::State;
+use crate::node::demand::State;
+use crate::node::names::NamesMut;
 
 /// Only so many plans that have yet to begin are prepared for, the first to do so.
 const PLANS: usize = 8;
@@ -20,7 +20,7 @@ impl NamesMut<'_> {
     /// lead inputs come. Leads are left out, since tokens travel to those.
     pub(super) fn inputs_ahead(&self) -> BTreeSet<NameKey> {
         let (mut read, mut wanted, mut inputs) = (BTreeSet::new(), BTreeSet::new(), 0);
-        let pending = self.plans.standing().next_to_begin().take(PLANS);
+        let pending = self.plans.standing.next_to_begin().take(PLANS);
         let tasks = pending.flat_map(|plan| self.held_tasks(plan)).chain(self.waiting_tasks());
         for TaskId { plan, index } in tasks {
             let known = &self.plans[&plan];
@@ -62,10 +62,10 @@ impl NamesMut<'_> {
     /// Those that wait for their lead inputs, among this node's first of each plan that is not stale.
     fn waiting_tasks(&self) -> impl Iterator<Item = TaskId> {
         let now = self.cx.mission_time();
-        let held = self.work.agenda().plans().filter_map(|it| Some((it, self.plans.get(&it)?)));
+        let held = self.agenda.plans().filter_map(|it| Some((it, self.plans.get(&it)?)));
         let live = held.filter(move |(_, it)| it.live_blocks(now).next().is_some());
         let duties = live.take(BEGUN_PLANS).flat_map(|(plan, known)| {
-            self.work.agenda().within(plan, 0..known.header.tasks).take(NEIGHBOURS)
+            self.agenda.within(plan, 0..known.header.tasks).take(NEIGHBOURS)
         });
         duties.filter(|(_, duty)| duty.state == State::Waiting).map(|(task, _)| task)
     }

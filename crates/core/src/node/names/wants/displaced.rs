@@ -8,15 +8,14 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use super::missing::Reader;
-use super::{INPUTS_A_STEP, TASKS_A_STEP, TURN_BEATS};
+use super::INPUTS_A_STEP;
 use crate::ids::{NameKey, PackId, TaskId};
-use crate::node::access::NamesMut;
-use crate::node::context::Context;
+use crate::node::demand::{Displaced, Reader, TASKS_A_STEP};
+use crate::node::names::NamesMut;
 use crate::pack::Manifest;
-use crate::time::{HOUR, Millis};
+use crate::time::HOUR;
 
 /// The tasks whose turn it is may fill one part in this many of the room. Their outputs need some too.
 const ROOM_SHARE: u64 = 2;
@@ -34,79 +33,34 @@ struct Inputs {
     lacks_others: bool,
 }
 
-#[derive(Debug, Default)]
-pub struct Displaced {
-    names: FxHashMap<NameKey, (Box<str>, PackId, u64)>,
-    /// The tasks whose own inputs do not fit together, with the room that they would take.
-    pub(super) unfit: BTreeMap<TaskId, u64>,
-    turn: Turn,
-    /// When to forget the names that no task here reads any more.
-    next_pruning: Millis,
-}
-
-/// An input may be out of reach, so the tasks take turns.
-#[derive(Debug, Default)]
-struct Turn {
-    first: Option<TaskId>,
-    /// The first task that it leaves out.
-    next: Option<TaskId>,
-    ends: Millis,
-    /// Nothing tells how long a request takes to be met, so it doubles with each round of turns.
-    length: Millis,
-    /// Something has been asked for in this round.
-    has_asked: bool,
-}
-
-impl Turn {
-    fn pass(&mut self, cx: &Context) {
-        let ends_round = self.first.is_some() && self.next.is_none();
-        if ends_round && std::mem::take(&mut self.has_asked) {
-            self.length = cx.fleet.silence.min(2 * self.length);
-        }
-        self.length = self.length.max(TURN_BEATS * cx.pace.tempo());
-        (self.first, self.ends) = (self.next.take(), cx.now + self.length);
-    }
-}
-
-impl Displaced {
-    /// The pack that had the name, and its size.
-    pub fn pack_of(&self, name: NameKey) -> Option<(PackId, u64)> {
-        self.names.get(&name).map(|&(_, pack, bytes)| (pack, bytes))
-    }
-
-    pub fn arrived(&mut self, name: NameKey) {
-        self.names.remove(&name);
-    }
-}
-
 impl NamesMut<'_> {
     pub fn note_displaced(&mut self, manifest: &Manifest) {
         let bytes = self.cx.full_size(manifest.size());
         let names = manifest.items.iter().map(|item| &item.name);
-        for name in names.filter(|name| self.work.is_input_of_duty(self.plans, name)) {
-            let displaced = &mut self.names.requests.displaced.names;
+        for name in names.filter(|name| self.agenda.is_input_of_duty(self.plans, name)) {
+            let displaced = &mut self.requests.displaced.names;
             displaced.insert(NameKey::of(name), (name.clone(), manifest.id, bytes));
         }
     }
 
     /// Makes the displaced inputs that may be asked for now askable, and gives them.
     pub(super) fn recall_displaced(&mut self) -> FxHashSet<NameKey> {
-        let displaced = &mut self.names.requests.displaced;
+        let displaced = &mut self.requests.displaced;
         if displaced.next_pruning <= self.cx.now {
             displaced.next_pruning = self.cx.now + HOUR;
-            displaced.names.retain(|_, (name, ..)| self.work.is_input_of_duty(self.plans, name));
+            displaced.names.retain(|_, (name, ..)| self.agenda.is_input_of_duty(self.plans, name));
         }
         if displaced.names.is_empty() {
             *displaced = Displaced::default();
             return FxHashSet::default();
         }
-        displaced.unfit.retain(|task, _| self.work.agenda().short.contains(task));
+        displaced.unfit.retain(|task, _| self.agenda.short.contains(task));
         if displaced.turn.ends <= self.cx.now {
             displaced.turn.pass(self.cx);
         }
         let first = displaced.turn.first;
         let (recalled, next) = self.recall_from(first);
-        let turn = &mut self.names.requests.displaced.turn;
+        let turn = &mut self.requests.displaced.turn;
         turn.next = next;
         match recalled.is_empty() {
             true => turn.ends = self.cx.now,
@@ -121,13 +75,13 @@ impl NamesMut<'_> {
         let (mut recalled, mut taken, mut inputs) = (FxHashSet::default(), Packs::new(), 0);
         let tasks = (first.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded);
         let (mut taken_bytes, mut ahead, mut next) = (0, Vec::new(), None);
-        for (count, &task) in self.work.agenda().short.range(tasks).enumerate() {
+        for (count, &task) in self.agenda.short.range(tasks).enumerate() {
             if count == TASKS_A_STEP || inputs >= INPUTS_A_STEP {
                 next = Some(task);
                 break;
             }
             inputs += self.plans[&task.plan].plan.block(task.index).input_count;
-            self.names.requests.displaced.unfit.remove(&task);
+            self.requests.displaced.unfit.remove(&task);
             let Inputs { displaced, packs, lacks_others } = self.inputs_of(task);
             if lacks_others {
                 ahead.extend(displaced);
@@ -135,7 +89,7 @@ impl NamesMut<'_> {
             }
             let bytes = packs.values().sum();
             if bytes > room {
-                self.names.requests.displaced.unfit.insert(task, bytes);
+                self.requests.displaced.unfit.insert(task, bytes);
                 continue;
             }
             let new =
@@ -153,7 +107,7 @@ impl NamesMut<'_> {
     }
 
     fn recall(&mut self, (name, reader): (NameKey, Reader)) -> NameKey {
-        self.names.requests.missing.add(name, reader, None);
+        self.requests.missing.add(name, reader, None);
         name
     }
 
@@ -167,7 +121,7 @@ impl NamesMut<'_> {
         let mut room = self.storage_mut().room_to_spare().saturating_sub(taken_bytes);
         let mut taken = FxHashSet::default();
         inputs.retain(|&(name, _)| {
-            self.names.requests.displaced.pack_of(name).is_some_and(|(pack, bytes)| {
+            self.requests.displaced.pack_of(name).is_some_and(|(pack, bytes)| {
                 let bytes = if taken.contains(&pack) || self.is_arriving(pack) { 0 } else { bytes };
                 let fits = bytes <= room;
                 if fits {
@@ -181,9 +135,9 @@ impl NamesMut<'_> {
 
     /// Whether the displaced input is arriving, or one of its keepers is linked.
     fn is_in_reach(&self, name: NameKey) -> bool {
-        let Some((pack, _)) = self.names.requests.displaced.pack_of(name) else { return false };
+        let Some((pack, _)) = self.requests.displaced.pack_of(name) else { return false };
         let mut keepers = self.cx.ledger.pack(pack).into_iter().flat_map(|cell| cell.keepers());
-        self.is_arriving(pack) || keepers.any(|keeper| self.transport.peers().contains_key(&keeper))
+        self.is_arriving(pack) || keepers.any(|keeper| self.neighbours.peers.contains_key(&keeper))
     }
 
     /// If so, its room is taken already.
@@ -202,7 +156,7 @@ impl NamesMut<'_> {
                 continue;
             }
             let name = NameKey::of(&name);
-            let Some((pack, bytes)) = self.names.requests.displaced.pack_of(name) else {
+            let Some((pack, bytes)) = self.requests.displaced.pack_of(name) else {
                 inputs.lacks_others = true;
                 continue;
             };

@@ -1,18 +1,18 @@
 //! Asking for what is pinned on this node, and noticing what others lack of their pins.
 
-use super::{Asker, List};
 use crate::ids::{NameKey, NodeId};
 use crate::ledger::pins::PageId;
 use crate::ledger::runs::Shared;
 use crate::ledger::unmet::Unmet;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::NamesMut;
+use crate::node::demand::{Asker, List};
+use crate::node::names::NamesMut;
 
 impl NamesMut<'_> {
     /// One of this node's own pages has changed.
     pub fn pins_changed(&mut self, page: PageId) {
-        let requests = &mut self.names.requests;
+        let requests = &mut self.requests;
         for name in self.cx.ledger.pin_page(self.cx.me, page) {
             match self.cx.ledger.is_pinned(self.cx.me, name) {
                 true => requests.pinned.insert(name),
@@ -35,9 +35,9 @@ impl NamesMut<'_> {
 
     pub(super) fn publish_unmet_pins(&mut self) {
         let me = self.cx.me;
-        for page in self.names.requests.pin_pages.clone() {
+        for page in self.requests.pin_pages.clone() {
             let is_unmet = |name: NameKey| {
-                self.names.requests.is_pinned(name) && !self.lookup().has_final_copies(name)
+                self.requests.is_pinned(name) && !self.lookup().has_final_copies(name)
             };
             let value = Unmet::of(&Vec::from_iter(self.cx.ledger.pin_page(me, page)), is_unmet);
             let published = self.cx.ledger.unmet(me, page);

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use super::{Asker, List, REQUEST_LIFE, Requests};
-use crate::ids::{NameKey, NodeId, PackId};
+use super::REQUEST_LIFE;
+use crate::ids::{NameKey, NodeId};
 use crate::io::Refusal;
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Wants, hybrid_timestamp, next_revision};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::NamesMut;
+use crate::node::demand::{Asker, List};
+use crate::node::names::NamesMut;
 use crate::plan::MAX_PRIORITY;
 use crate::time::{HOUR, Millis, SECOND};
 
@@ -19,18 +20,6 @@ use crate::time::{HOUR, Millis, SECOND};
 const MOST_NAMES: usize = 4_096;
 /// A list stands this long after a name was added, since a round trip to Mars can take days.
 const LIFE: Millis = 7 * 24 * HOUR;
-
-impl Requests {
-    /// The highest priority at which any node asks for something in a pack that is here.
-    pub fn priority_of(&self, pack: PackId) -> Option<u8> {
-        let asks = |node, priority| {
-            let list = self.seen.get(&Asker { node, list: List::Ranked(priority) });
-            list.is_some_and(|(_, packs)| packs.contains(&pack))
-        };
-        let highest = |&node: &NodeId| (0..=MAX_PRIORITY).rfind(|&priority| asks(node, priority));
-        self.wanters(pack).iter().filter_map(highest).max()
-    }
-}
 
 impl NamesMut<'_> {
     fn ranked(&self, node: NodeId, priority: u8) -> Option<Shared<Wants>> {

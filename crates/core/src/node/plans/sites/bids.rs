@@ -9,9 +9,9 @@ use std::ops::Range;
 use crate::ids::{NameKey, PlanId};
 use crate::ledger::sites::Site;
 use crate::ledger::task::TaskCell;
-use crate::node::access::PlansMut;
-use crate::node::plans::known::{Inputs, Known};
-use crate::node::storage::Place;
+use crate::node::directory::{Inputs, Known};
+use crate::node::plans::PlansMut;
+use crate::node::shelf::Place;
 
 /// Less than this is quicker to send than to haggle over.
 const LEAST_BID: u64 = 1 << 18;
@@ -34,7 +34,7 @@ impl PlansMut<'_> {
         let block = known.plan.block(tasks.start);
         if bytes < LEAST_SHARE
             || !self.cx.tokens_follow_data_here()
-            || !self.work.can_run(self.cx, block)
+            || !self.slots.can_run(self.cx, block)
         {
             return;
         }
@@ -54,7 +54,7 @@ impl PlansMut<'_> {
         let is_news = |&index: &u32| !made_here || known.inputs(index, block) == Inputs::NoLead;
         let bidden = tasks.clone().filter(is_news).filter(|&it| raw || outweighs_lead(it));
         let bidden = Vec::from_iter(bidden);
-        let Some(known) = self.plans.directory.get_mut(&plan).filter(|_| !bidden.is_empty()) else {
+        let Some(known) = self.plans.get_mut(&plan).filter(|_| !bidden.is_empty()) else {
             return;
         };
         for index in bidden {

@@ -4,11 +4,11 @@
 //! ahead. Once its clock is borne out or corrected, it knows how long ago it took the plan. Over a
 //! restart, a wrong clock still tells how long the node was off, unless it was set meanwhile.
 
-use super::Chain;
 use crate::io::Write;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::node::access::PlansMut;
+use crate::node::directory::Chain;
+use crate::node::plans::PlansMut;
 use crate::plan::{Repeat, StandingId};
 use crate::record::{Record, RecordKey, Undated};
 use crate::time::{MINUTE, Millis};
@@ -58,7 +58,7 @@ impl PlansMut<'_> {
             let ran = old.ran + (until - old.until);
             // A peer's clock ends the doubt before its news has come.
             let is_informed = self.cx.caught_up()
-                || self.cx.has_looked_around() && self.transport.peers().is_empty();
+                || self.cx.has_looked_around() && self.neighbours.peers.is_empty();
             // If peers have later repeats, this disk is old, and the plan has its date.
             let known = self.beginning_by_later_repeats(chain, old.latest);
             if known.is_none() && (self.cx.doubts_clock() || !is_informed) {

@@ -18,11 +18,10 @@ use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::digest_of;
 use crate::ledger::shard::SERIES_PACKS;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::storage::stowed::Tally;
+use crate::node::shelf::Tally;
 use crate::node::storage::stowing::TURN_GAP;
-use crate::node::storage::{Storage, Tenant};
+use crate::node::storage::{Storage, StorageMut, Tenant};
 use crate::policy::{Figure, Figures};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
@@ -363,7 +362,7 @@ impl StorageMut<'_> {
 
         let (added, gone) = (vouched.without(&thirds.vouched), thirds.vouched.without(&vouched));
         thirds.vouched = vouched;
-        for (&id, peer) in self.transport.peers() {
+        for (&id, peer) in &self.neighbours.peers {
             if peer.level && cx.fleet.is_station(id) && !(added.is_empty() && gone.is_empty()) {
                 cx.send(id, Message::Vouch { added: added.clone(), gone: Some(gone.clone()) });
             }

@@ -5,10 +5,9 @@
 use super::Stream;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::{Effect, Write};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::storage::Storage;
 use crate::node::storage::room::Tenant;
+use crate::node::storage::{Storage, StorageMut};
 use crate::record::Record;
 use crate::vault::PackSet;
 

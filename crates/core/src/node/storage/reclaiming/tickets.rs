@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::{PackId, PlanId};
 use crate::io::Write;
-use crate::node::access::StorageMut;
+use crate::node::storage::StorageMut;
 use crate::record::{Record, SavedTickets};
 use crate::sync::sweeps::{SavedSweeps, Sweeps, Ticket};
 use crate::vault::PackSet;

@@ -11,8 +11,8 @@ use crate::ids::NodeId;
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, hybrid_timestamp};
 use crate::ledger::{Ledger, Shard, ShardKey};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::storage::StorageMut;
 use crate::time::Millis;
 
 /// The nodes of which a hold may be missing, each since when on the local clock.

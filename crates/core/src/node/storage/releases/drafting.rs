@@ -10,9 +10,9 @@ use crate::ledger::decrees::{ExactRelease, Release};
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::ledger::{Shard, ShardKey};
-use crate::node::access::StorageMut;
-use crate::node::names::MOST_READS;
-use crate::node::plans::Known;
+use crate::node::context::MOST_READS;
+use crate::node::directory::Known;
+use crate::node::storage::StorageMut;
 use crate::plan::{check_name, check_prefix};
 use crate::time::Millis;
 

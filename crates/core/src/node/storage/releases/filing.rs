@@ -1,8 +1,8 @@
 //! Letting old releases leave memory, and taking note of them again at a start.
 
 use crate::ledger::cabinet::Card;
-use crate::node::access::StorageMut;
-use crate::node::work::LOGS;
+use crate::node::shelf::LOGS;
+use crate::node::storage::StorageMut;
 
 impl StorageMut<'_> {
     /// Files those that had been heard of at this version of the ledger.

@@ -10,7 +10,7 @@ use crate::ledger::decrees::ExactRelease;
 use crate::ledger::runs::Shared;
 use crate::ledger::saved::SavedPacks;
 use crate::ledger::{Ledger, SeriesId, Shard, ShardKey};
-use crate::node::access::StorageMut;
+use crate::node::storage::StorageMut;
 use crate::node::storage::reclaiming::is_rover;
 
 /// What is known of one start's packs.

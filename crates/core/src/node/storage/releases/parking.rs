@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use crate::ids::{NodeId, PackId, PlanId};
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
-use crate::node::storage::holds::may_run;
+use crate::node::directory::may_run;
+use crate::node::storage::StorageMut;
 use crate::vault::PackSet;
 
 pub type Parked = BTreeMap<Obstacle, PackSet>;

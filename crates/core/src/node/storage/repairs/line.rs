@@ -5,7 +5,7 @@
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
-use crate::node::access::StorageMut;
+use crate::node::storage::StorageMut;
 use crate::pack::URGENT_PRIORITY;
 use crate::vault::{PRIORITIES, PackSet};
 
@@ -85,7 +85,7 @@ impl StorageMut<'_> {
 
     /// A peer that comes into reach gives another turn to the packs that it may take.
     pub(super) fn line_up_for_newcomers(&mut self) {
-        let receivers = || self.transport.receivers().map(|(&peer, _)| peer);
+        let receivers = || self.neighbours.receivers().map(|(&peer, _)| peer);
         let repairs = &self.storage.repairs;
         if repairs.waiting.is_empty() || receivers().eq(repairs.line.receivers.iter().copied()) {
             return;

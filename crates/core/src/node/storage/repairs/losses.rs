@@ -10,10 +10,9 @@ use std::ops::Range;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::storage::{Storage, Tenant};
-use crate::node::transport::Transport;
+use crate::node::neighbours::Neighbours;
+use crate::node::storage::{Storage, StorageMut, Tenant};
 use crate::policy::Figure;
 use crate::time::{MINUTE, Millis};
 use crate::vault::PackSet;
@@ -71,13 +70,13 @@ impl Losses {
     }
 
     /// Whether this node may have lost packs that it has not heard of.
-    fn are_unknown(&self, cx: &Context, transport: &Transport) -> bool {
+    fn are_unknown(&self, cx: &Context, neighbours: &Neighbours) -> bool {
         // A relay that has passed everything on has no packs either.
         let lost_packs = self.had_packs && (cx.new_disk.began_empty || cx.is_wary_of_letters());
         let was_wiped = || lost_packs || self.has_hearsay || may_be_rebuilt(cx);
         cx.now < self.longest_wait(cx)
             && (self.began_empty == Some(true) || cx.is_wary_of_packs())
-            && awaits_station(cx, transport)
+            && awaits_station(cx, neighbours)
             && (cx.is_wary_of_packs() || was_wiped())
     }
 
@@ -98,7 +97,7 @@ impl Storage {
     }
 
     /// What no guest may have unless it is a repair. Nothing is held for a keeper that is silent.
-    pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
+    pub fn room_held_for_repairs(&self, cx: &Context, neighbours: &Neighbours) -> u64 {
         let Losses { packs, restored: (bytes, count), .. } = &self.repairs.losses;
         let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
         // A full lander leaves released packs to their rovers, and their tokens then read like losses.
@@ -107,7 +106,7 @@ impl Storage {
         let awaited =
             packs.iter().filter(|&(&it, _)| !cx.suspects.is_silent(it) && !may_be_released(it));
         let held = awaited.map(|(&keeper, (_, count))| {
-            count.saturating_mul(each).min(most_on(cx, transport, keeper))
+            count.saturating_mul(each).min(most_on(cx, neighbours, keeper))
         });
         let mut held = held.fold(0, u64::saturating_add);
         if held > 0 {
@@ -115,7 +114,7 @@ impl Storage {
             let one_more = USUAL_PACK_BYTES.min(self.capacity(cx) / SLACK_SHARE);
             held = held.saturating_add(one_more + held / RECORDS_SHARE);
         }
-        if self.repairs.losses.are_unknown(cx, transport) {
+        if self.repairs.losses.are_unknown(cx, neighbours) {
             let arriving = self.incoming.totals().bytes;
             let for_guests = self.room_for(cx, Tenant::Guest) + self.shelf.used_bytes + arriving;
             let for_guests = for_guests.min(self.capacity(cx).saturating_sub(self.reserve(cx)));
@@ -131,13 +130,13 @@ impl StorageMut<'_> {
         let losses = &mut self.storage.repairs.losses;
         losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
         losses.has_hearsay |=
-            losses.are_unknown(self.cx, self.transport) && has_word_of_station(self.cx);
-        let is_unsure = losses.are_unknown(self.cx, self.transport);
+            losses.are_unknown(self.cx, self.neighbours) && has_word_of_station(self.cx);
+        let is_unsure = losses.are_unknown(self.cx, self.neighbours);
         self.cx.be_wary_of_packs_until(if is_unsure { losses.longest_wait(self.cx) } else { 0 });
         if losses.had_packs && self.cx.new_disk.began_empty {
             self.cx.note_lost_disk();
         }
-        let waits = self.cx.is_wary_of_letters() && !self.transport.correspondents().is_empty();
+        let waits = self.cx.is_wary_of_letters() && !self.neighbours.correspondents.is_empty();
         self.cx.sync.sweeps.withhold_signature(waits);
     }
 }
@@ -164,20 +163,20 @@ fn other_stations(cx: &Context) -> impl Iterator<Item = NodeId> {
 }
 
 /// Whether this lander or archive has yet to meet another, and may still.
-fn awaits_station(cx: &Context, transport: &Transport) -> bool {
+fn awaits_station(cx: &Context, neighbours: &Neighbours) -> bool {
     let is_station = |node| cx.fleet.role(node) > Role::Rover;
-    let mut met = transport.contacts().meetings.iter();
+    let mut met = neighbours.contacts.meetings.iter();
     is_station(cx.me)
         && !met.any(|(&node, meetings)| is_station(node) && meetings.gauges.is_some())
         && other_stations(cx).any(|node| !cx.suspects.is_silent(node))
 }
 
 /// What the node is known to store in all.
-fn most_on(cx: &Context, transport: &Transport, node: NodeId) -> u64 {
-    let met = transport.contacts().meetings.get(&node);
+fn most_on(cx: &Context, neighbours: &Neighbours, node: NodeId) -> u64 {
+    let met = neighbours.contacts.meetings.get(&node);
     let told = met.and_then(|it| it.gauges).map(|(gauges, _)| gauges.used_bytes);
     // One that has only just come in reach is about to say, and its profile may be hours old.
-    if told.is_none() && transport.peers().contains_key(&node) {
+    if told.is_none() && neighbours.peers.contains_key(&node) {
         return u64::MAX;
     }
     told.max(cx.ledger.profile(node).map(|it| it.value.bytes(Figure::DatasetMegabytes)))

@@ -6,13 +6,13 @@
 use std::mem::take;
 
 use super::super::Storage;
-use super::super::shelf::Stored;
 use super::super::stowing::TURN_GAP;
 use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::io::Write;
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::shelf::Stored;
+use crate::node::storage::StorageMut;
 use crate::time::{Millis, SECOND};
 
 /// A pack that has been read stays in memory for this long, since its neighbours' tasks may follow.
@@ -104,7 +104,7 @@ impl StorageMut<'_> {
         let (pack, usage) = (stored.manifest.id, stored.usage);
         is_overflow(stored)
             && (usage.reads == 0 || usage.last_read + IN_USE < self.cx.now)
-            && self.names.requests().wanters(pack).is_empty()
+            && self.requests.wanters(pack).is_empty()
             && self.is_done_with(stored)
     }
 

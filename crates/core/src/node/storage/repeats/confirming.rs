@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use crate::ids::PackId;
 use crate::io::Effect;
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
+use crate::node::storage::StorageMut;
 use crate::time::{MINUTE, Millis};
 
 /// The driver decides what becomes of a pack that it could not read. It may prove sound after all.

@@ -10,7 +10,7 @@ use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::SeriesId;
 use crate::ledger::copies::PackCell;
-use crate::node::access::StorageMut;
+use crate::node::storage::StorageMut;
 use crate::node::storage::holds::Hold;
 use crate::time::Millis;
 use crate::vault::{PackSet, STOWED_AFTER};
@@ -92,7 +92,7 @@ impl StorageMut<'_> {
             if let Some(stored) = stored.filter(|it| !self.is_held(&it.manifest, holds)) {
                 let used = stored.usage.arrived.max(stored.usage.last_read);
                 if self.cx.now < used + STOWED_AFTER
-                    || self.work.slots().reads(pack)
+                    || self.slots.reads(pack)
                     || !self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_secure(it))
                 {
                     continue;

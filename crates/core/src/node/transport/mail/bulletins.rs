@@ -1,13 +1,10 @@
 //! Telling a correspondent what has arrived, and acting on what it tells.
 
-use super::Correspondent;
-use super::ration::ROUND;
-use super::shipments::MOST_SHIPMENTS;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::mail::{Letter, MAX_LETTER_BYTES};
 use crate::ledger::copies::PackCell;
-use crate::node::access::TransportMut;
-use crate::node::transport::peers::Peer;
+use crate::node::neighbours::{Correspondent, MOST_SHIPMENTS, Peer, ROUND};
+use crate::node::transport::TransportMut;
 use crate::policy::Load;
 use crate::sync::Scope;
 use crate::wire::{Bulletin, Fate, Outcome};
@@ -24,7 +21,7 @@ impl TransportMut<'_> {
     pub(super) fn write_bulletin(&mut self, to: NodeId) -> Vec<u8> {
         let load = Load { lanes: Vec::new(), ..self.summary().load() };
         let (gauges, now) = (self.summary().gauges(), self.cx.now);
-        let correspondent = self.transport.correspondents.entry(to).or_default();
+        let correspondent = self.neighbours.correspondents.entry(to).or_default();
         let most = (correspondent.allowance.letter_bytes / LETTER_BYTES_AN_ENTRY) as usize;
         let (mut answers, mut ranges_left) = (Vec::new(), MOST_RANGES.min(most));
         for &pack in &correspondent.asks {
@@ -69,7 +66,7 @@ impl TransportMut<'_> {
         let (from, now) = (letter.writer.node, self.cx.now);
         let report = bulletin.reports.iter().find(|(start, _)| *start == self.cx.start);
         let report = report.map(|(_, report)| report.clone()).unwrap_or_default();
-        let correspondent = self.transport.correspondents.entry(from).or_default();
+        let correspondent = self.neighbours.correspondents.entry(from).or_default();
         let other_start = correspondent.latest.filter(|&(start, ..)| start != letter.writer);
         // A new start whose wall clock has gone back counts once it has heard a later letter.
         let has_ended = other_start
@@ -98,7 +95,7 @@ impl TransportMut<'_> {
         correspondent.asks.sort_unstable();
         correspondent.refusals.retain(|pack, _| correspondent.asks.binary_search(pack).is_ok());
         correspondent.shipments.load = Some(Load { lanes: Vec::new(), ..bulletin.load }.bounded());
-        if let Some(meetings) = self.transport.contacts.meetings.get_mut(&from) {
+        if let Some(meetings) = self.neighbours.contacts.meetings.get_mut(&from) {
             let age = self.cx.mission_time().saturating_sub(letter.written);
             meetings.gauges = now.checked_sub(age).map(|at| (bulletin.gauges, at));
         }
@@ -133,7 +130,7 @@ impl TransportMut<'_> {
             Fate::NoRoom => Outcome::NoRoom,
             _ => Outcome::NotNow,
         };
-        if let Some(peer) = self.transport.passes.get_mut(&from) {
+        if let Some(peer) = self.neighbours.passes.get_mut(&from) {
             peer.send_queue.window.end(pack, false, self.cx.now);
             peer.send_queue.note_outcome(from, pack, ended.bytes, &outcome, self.cx.now);
         }
@@ -146,17 +143,17 @@ impl TransportMut<'_> {
     /// Has the send queue take up what there is room for now.
     pub(super) fn review_room(&mut self, of: NodeId) {
         self.reckon_room(of);
-        if let Some(Peer { load: Some(load), send_queue, .. }) = self.transport.passes.get_mut(&of)
+        if let Some(Peer { load: Some(load), send_queue, .. }) = self.neighbours.passes.get_mut(&of)
         {
             send_queue.hear_load(load, self.cx.now);
-            self.transport.way_onward.hear(self.cx, load);
+            self.neighbours.way_onward.hear(self.cx, load);
         }
     }
 
     /// Shows the policy the correspondent's room, less what is on its way there.
     pub(super) fn reckon_room(&mut self, of: NodeId) {
-        let Some(peer) = self.transport.passes.get_mut(&of) else { return };
-        let shipments = &self.transport.correspondents[&of].shipments;
+        let Some(peer) = self.neighbours.passes.get_mut(&of) else { return };
+        let shipments = &self.neighbours.correspondents[&of].shipments;
         let room = self.cx.fleet.node(of).storage_bytes / ASSUMED_ROOM_SHARE;
         let assumed = || Load { room_bytes: room, result_room_bytes: room, ..Load::default() };
         let load = peer.load.insert(shipments.load.clone().unwrap_or_else(assumed));
@@ -180,7 +177,7 @@ impl TransportMut<'_> {
 
     /// Tells those who have asked that the pack is whole now, or could not be stored.
     pub fn note_assembled(&mut self, pack: PackId) {
-        for correspondent in self.transport.correspondents.values_mut() {
+        for correspondent in self.neighbours.correspondents.values_mut() {
             correspondent.is_bulletin_due |= correspondent.asks.binary_search(&pack).is_ok();
         }
     }

@@ -4,7 +4,7 @@
 //! same reader at once, which could merge no later state until the slow letters had come.
 
 use crate::ids::NodeId;
-use crate::node::access::TransportMut;
+use crate::node::transport::TransportMut;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 
 const LEAST_GAIN: Millis = HOUR;
@@ -13,28 +13,9 @@ const SHARE: u64 = 8;
 /// In a short pass they have this long, up to half of it.
 const LEAST_TIME: Millis = MINUTE;
 
-/// How long letters to one correspondent take, by the forecast.
-#[derive(Debug, Default)]
-pub struct Transit {
-    delay: Millis,
-    /// When the last of those that have not been overtaken will land, on the local clock.
-    last_landing: Millis,
-}
-
-impl Transit {
-    /// That of a letter which is written now.
-    pub fn landing(&self, now: Millis) -> Millis {
-        now.saturating_add(self.delay)
-    }
-
-    pub fn note_posted(&mut self, now: Millis) {
-        self.last_landing = self.last_landing.max(self.landing(now));
-    }
-}
-
 impl TransportMut<'_> {
     pub(super) fn overtake(&mut self, to: NodeId, bytes_per_s: u64) {
-        let pass = self.transport.contacts.links.left_and_delay(to, self.cx.mission_time());
+        let pass = self.neighbours.contacts.links.left_and_delay(to, self.cx.mission_time());
         let Some((left, delay)) = pass else { return };
         let now = self.cx.now;
         let correspondent = self.correspondent(to);

@@ -1,14 +1,12 @@
 //! Writing a letter when a carrier asks for one: the bulletin first, then state, then packs.
 
-use super::DEPARTURE_SLACK;
 use super::bulletins::ASSUMED_ROOM_SHARE;
-use super::ration::{ROUND, SHARE};
-use super::shipments::{ENTRY_BYTES, Progress, Shipment};
 use super::sizing::Sizes;
 use crate::ids::{NodeId, PackId};
 use crate::io::Effect;
 use crate::io::mail::{Bytes, Letter, MailEffect};
-use crate::node::access::TransportMut;
+use crate::node::neighbours::{DEPARTURE_SLACK, ENTRY_BYTES, Progress, ROUND, SHARE, Shipment};
+use crate::node::transport::TransportMut;
 use crate::sync::{Mark, SyncMessage};
 use crate::time::{SECOND, SOL};
 use crate::wire::Message;
@@ -16,7 +14,7 @@ use crate::wire::Message;
 impl TransportMut<'_> {
     /// Call when every change of the ledger has been acted on.
     pub fn post_letters(&mut self) {
-        for to in Vec::from_iter(self.transport.passes.keys().copied()) {
+        for to in Vec::from_iter(self.neighbours.passes.keys().copied()) {
             let correspondent = self.correspondent(to);
             if let Some(rate) = correspondent.bytes_per_s.filter(|_| correspondent.can_post)
                 && let Some(letter) = self.write_letter(to, rate)
@@ -30,14 +28,14 @@ impl TransportMut<'_> {
         let (now, serial) = (self.cx.now, self.correspondent(to).serial + 1);
         let (writer, written) = (self.cx.start, self.cx.mission_time());
         let mut letter = Letter { writer, serial, written, ..Letter::default() };
-        let pass = self.transport.contacts.links.left_and_delay(to, written);
+        let pass = self.neighbours.contacts.links.left_and_delay(to, written);
         let sizes = Sizes::of(rate, pass.map(|(left, _)| left), self.correspondent(to).allowance);
         let mut used = 0;
         self.begin_round_in_time(to, rate);
         self.cut_delta_in_time(to, rate);
         self.overtake(to, rate);
 
-        let correspondent = &self.transport.correspondents[&to];
+        let correspondent = &self.neighbours.correspondents[&to];
         if (correspondent.is_bulletin_due || correspondent.growth != self.cx.sync.growth())
             && self.cx.is_due(correspondent.bulletin_ration.ready_at())
         {
@@ -59,7 +57,7 @@ impl TransportMut<'_> {
             used += bytes;
         }
 
-        let correspondent = self.transport.correspondents.get_mut(&to)?;
+        let correspondent = self.neighbours.correspondents.get_mut(&to)?;
         let has_cargo = !letter.consignments.is_empty() || !letter.pieces.is_empty();
         if !has_cargo && letter.leaves.is_empty() && letter.bulletin.is_none() {
             if correspondent.enclosures.iter().any(is_consignment) {
@@ -83,7 +81,7 @@ impl TransportMut<'_> {
 
     /// Repairs losses unasked, since a report takes a round trip and may never come.
     fn begin_round_in_time(&mut self, to: NodeId, rate: u64) {
-        let correspondent = self.transport.correspondents.entry(to).or_default();
+        let correspondent = self.neighbours.correspondents.entry(to).or_default();
         if !self.cx.is_due(correspondent.next_round) {
             return;
         }
@@ -110,7 +108,7 @@ impl TransportMut<'_> {
     }
 
     fn cut_delta_in_time(&mut self, to: NodeId, rate: u64) {
-        let correspondent = &self.transport.correspondents[&to];
+        let correspondent = &self.neighbours.correspondents[&to];
         let (latest, since) = correspondent.deltas.latest();
         let has_news = correspondent.is_delta_due
             || latest == 0
@@ -127,7 +125,7 @@ impl TransportMut<'_> {
             return;
         }
         let (mut messages, mark) = self.delta_since(to, &since);
-        let correspondent = self.transport.correspondents.entry(to).or_default();
+        let correspondent = self.neighbours.correspondents.entry(to).or_default();
         messages.append(&mut correspondent.enclosures);
         let before = correspondent.deltas.backlog_bytes();
         correspondent.deltas.add(&messages, mark);
@@ -139,9 +137,9 @@ impl TransportMut<'_> {
     }
 
     fn delta_since(&self, to: NodeId, mark: &Mark) -> (Vec<Message>, Mark) {
-        let (correspondent, sync) = (&self.transport.correspondents[&to], &self.cx.sync);
+        let (correspondent, sync) = (&self.neighbours.correspondents[&to], &self.cx.sync);
         let start = correspondent.latest.map(|(start, ..)| start);
-        let scope = &self.transport.scope_of(self.cx, to);
+        let scope = &self.neighbours.scope_of(self.cx, to);
         let resume_point = correspondent.deltas.resume_point.as_ref();
         let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope, resume_point);
         // A signature stands for all that is in the signer's scope, so each side must know the other's.
@@ -162,7 +160,7 @@ impl TransportMut<'_> {
         sizes: Sizes,
     ) -> Option<u64> {
         while self.line_up_cargo(to, sizes).is_some() {}
-        let correspondent = self.transport.correspondents.get_mut(&to)?;
+        let correspondent = self.neighbours.correspondents.get_mut(&to)?;
         // Pieces that got ahead of their consignment would be dropped.
         if correspondent.enclosures.iter().any(is_consignment) {
             return None;
@@ -176,15 +174,15 @@ impl TransportMut<'_> {
         let transit = self.cx.now..correspondent.transit.landing(self.cx.now);
         let (bytes, ended) = correspondent.shipments.write(letter, room, scale, transit)?;
         if let Some(pack) = ended {
-            self.transport.passes.get_mut(&to)?.send_queue.window.end(pack, false, self.cx.now);
+            self.neighbours.passes.get_mut(&to)?.send_queue.window.end(pack, false, self.cx.now);
         }
         Some(bytes)
     }
 
     /// Takes one step towards having the right shipment first in line. `None` if it is.
     fn line_up_cargo(&mut self, to: NodeId, sizes: Sizes) -> Option<()> {
-        let send_queue = &mut self.transport.passes.get_mut(&to)?.send_queue;
-        let shipments = &mut self.transport.correspondents.get_mut(&to)?.shipments;
+        let send_queue = &mut self.neighbours.passes.get_mut(&to)?.send_queue;
+        let shipments = &mut self.neighbours.correspondents.get_mut(&to)?.shipments;
         if let Some((_, pack, true)) = shipments.first() {
             let Shipment { progress, .. } = shipments.remove(pack)?;
             send_queue.window.end(pack, false, self.cx.now);
@@ -208,7 +206,7 @@ impl TransportMut<'_> {
         let Some((message, rank)) = self.consignment(to, pack) else { return };
         let Some(stored) = self.storage.shelf().get(pack) else { return };
         let (size, bytes) = (stored.manifest.size(), stored.usage.bytes);
-        let correspondent = self.transport.correspondents.entry(to).or_default();
+        let correspondent = self.neighbours.correspondents.entry(to).or_default();
         let mut progress = earlier.unwrap_or_else(|| correspondent.shipments.begin(pack, size));
         let mut consignment = message.encode();
         if consignment.len() as u64 > sizes.consignment() && is_consignment(&message) {
@@ -224,13 +222,13 @@ impl TransportMut<'_> {
 
     /// Ends the shipments that the ledger has overtaken, or of which no word has come.
     pub fn tidy_shipments(&mut self) {
-        for (&to, correspondent) in &mut self.transport.correspondents {
+        for (&to, correspondent) in &mut self.neighbours.correspondents {
             let is_needless = |pack| {
                 !self.storage.shelf().has(pack) && !self.storage.incoming().contains_key(&pack)
                     || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
             };
             for pack in correspondent.shipments.tidy(self.cx.now, is_needless) {
-                if let Some(peer) = self.transport.passes.get_mut(&to) {
+                if let Some(peer) = self.neighbours.passes.get_mut(&to) {
                     peer.send_queue.window.end(pack, false, self.cx.now);
                 }
             }

@@ -3,7 +3,7 @@
 use crate::ids::NodeId;
 use crate::io::Write;
 use crate::io::mail::Rests;
-use crate::node::access::TransportMut;
+use crate::node::transport::TransportMut;
 use crate::record::Record;
 use crate::sync::ResumePoint;
 use crate::time::{MINUTE, Millis, SOL};
@@ -32,7 +32,7 @@ impl TransportMut<'_> {
     }
 
     pub fn save_resume_points_in_time(&mut self) {
-        for (&reader, correspondent) in &mut self.transport.correspondents {
+        for (&reader, correspondent) in &mut self.neighbours.correspondents {
             let ((delta, mark), (last, next_at)) =
                 (correspondent.deltas.confirmed(), correspondent.bequeathed);
             if delta > last && self.cx.now >= next_at {

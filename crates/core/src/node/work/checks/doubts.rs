@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::picking::{A_LOOK, HELPING_PATIENCE, REST_A_RESULT};
 use super::{Check, Checks, Purpose};
-use crate::ids::{NameKey, NodeId, PlanId, RunId, TaskId};
+use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::ledger::runs::digest_of;
 use crate::ledger::trust::Fault;
-use crate::node::access::{Lookup, WorkMut};
+use crate::node::work::WorkMut;
 use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 
 /// How long a result may stay in doubt.
@@ -46,31 +46,6 @@ impl Doubts {
 impl Checks {
     pub fn results_in_doubt(&self) -> &BTreeMap<NodeId, BTreeMap<PlanId, u32>> {
         &self.doubts.counts
-    }
-}
-
-impl Lookup<'_> {
-    /// When the run ended, by its node's clock, if its result is here.
-    pub fn time_of(self, task: TaskId, run: RunId) -> Option<Millis> {
-        let (shelf, name) =
-            (self.storage.shelf(), self.plans.get(&task.plan)?.plan.name(task.index));
-        let mut items = shelf.copies(NameKey::of(&name)).iter().map(|&it| shelf.item(it));
-        let item =
-            items.find(|it| it.lineage().is_some_and(|it| (it.task, it.run) == (task, run)))?;
-        item.made.map(|it| it.time())
-    }
-
-    /// When a run that nothing vouches for is taken to have ended, if the fault may have begun by then.
-    pub fn time_of_doubtful(self, task: TaskId, run: RunId, fault: Fault) -> Option<Millis> {
-        let known = self.plans.get(&task.plan)?;
-        let submitted = known.header.submitted;
-        match self.time_of(task, run) {
-            Some(made) => (made >= fault.since).then_some(made),
-            None => {
-                let due = submitted.saturating_add(known.plan.block(task.index).deadline);
-                (due >= fault.since).then_some(submitted)
-            }
-        }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::ledger::checks::{Card, Evidence, LOOK_BACK};
 use crate::ledger::task::TaskCell;
 use crate::ledger::trust::{Fault, Ruling, Trust, Verdict};
 use crate::ledger::values::{Latest, hybrid_timestamp};
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 use crate::time::{HOUR, Millis};
 
 /// So many checks in a row must agree before a faulty node is trusted again. One that still spoils 3%
@@ -140,11 +140,11 @@ impl WorkMut<'_> {
 
     pub(super) fn review_stand_ins(&mut self) {
         let (cx, checks) = (&*self.cx, &self.work.checks);
-        if !checks.is_faulty(cx.me) && checks.stand_ins.is_empty() {
+        if !checks.is_faulty(cx.me) && self.slots.stand_ins.is_empty() {
             return;
         }
         let is_near = |node| {
-            self.transport.peers().contains_key(&node)
+            self.neighbours.peers.contains_key(&node)
                 || cx.age_of_news(node, cx.now).is_some_and(|age| age < STAND_IN_SILENCE)
         };
         let may_stand_in = |&node: &NodeId| {
@@ -154,8 +154,8 @@ impl WorkMut<'_> {
                 && is_near(node)
         };
         let nodes = Vec::from_iter(cx.fleet.ids().filter(may_stand_in));
-        if nodes != checks.stand_ins {
-            self.work.checks.stand_ins = nodes;
+        if nodes != self.slots.stand_ins {
+            self.slots.stand_ins = nodes;
             self.review_all_duties();
         }
     }

@@ -7,8 +7,8 @@ use crate::ids::{NodeId, RunId, TaskId};
 use crate::ledger::checks::{ENOUGH, Makers, Wanted, kind_of};
 use crate::ledger::runs::digest_of;
 use crate::ledger::trust::Ruling;
-use crate::node::access::WorkMut;
-use crate::node::storage::Place;
+use crate::node::shelf::Place;
+use crate::node::work::WorkMut;
 use crate::pack::Item;
 use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 

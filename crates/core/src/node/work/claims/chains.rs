@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::runs::ranges_of;
-use crate::node::access::WorkMut;
-use crate::node::plans::Inputs;
+use crate::node::directory::Inputs;
+use crate::node::work::WorkMut;
 
 impl WorkMut<'_> {
     /// The other steps of these tasks' chains that wait for the `holder`, or for a node that fell
@@ -34,7 +34,7 @@ impl WorkMut<'_> {
                 cell.worth_claiming(block.verify, cx.attempts())
                     && cx.clocks.overdue(cell, cx.now).is_some()
                     && self.debtor(cell).is_some_and(is_away)
-                    && self.work.can_run(cx, block)
+                    && self.slots.can_run(cx, block)
                     && !self.has_had_turn(cx.me, block, cell)
             })
         };

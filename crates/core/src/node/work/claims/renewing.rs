@@ -7,11 +7,11 @@
 use crate::io::Notice;
 use crate::ledger::clocks::CLAIM_MARGIN;
 use crate::ledger::task::TaskCell;
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 
 impl WorkMut<'_> {
     pub(in crate::node::work) fn renew_leases(&mut self) {
-        let (now, is_busy) = (self.cx.now, self.work.agenda.has_ready());
+        let (now, is_busy) = (self.cx.now, self.agenda.has_ready());
         for (task, ran) in Vec::from_iter(self.overdue_runs()) {
             let cell = self.cx.ledger.task(task).filter(|it| it.holder() == Some(self.cx.me));
             let (Some(cell), Some(known)) = (cell, self.plans.get(&task.plan)) else { continue };

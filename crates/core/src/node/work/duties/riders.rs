@@ -2,26 +2,19 @@
 //!
 //! This is only thrift. A rider that is parted from the others runs the whole program by itself.
 
-use std::collections::BTreeSet;
-
-use crate::ids::{PlanId, TaskId};
+use crate::ids::TaskId;
 use crate::ledger::runs::ranges_of;
-use crate::node::access::WorkMut;
-use crate::node::work::agenda::{Duty, State};
-use crate::time::Millis;
-
-/// When, in mission time, riders of a plan lose an output that they ride on, since it is then late.
-pub type RideEnds = BTreeSet<(Millis, PlanId)>;
+use crate::node::demand::{Duty, State};
+use crate::node::work::WorkMut;
 
 impl WorkMut<'_> {
     /// Sets the duty of one of these outputs, and settles which of them ride.
     pub(super) fn set_duty_among(&mut self, outputs: &[TaskId], task: TaskId, duty: Option<Duty>) {
         let now = self.cx.mission_time();
-        let held =
-            |&it: &TaskId| Some((it, if it == task { duty } else { self.work.agenda.get(it) }?));
+        let held = |&it: &TaskId| Some((it, if it == task { duty } else { self.agenda.get(it) }?));
         let duties = Vec::from_iter(outputs.iter().filter_map(held));
         if duty.is_none() {
-            self.work.agenda.set(task, None, now);
+            self.agenda.set(task, None, now);
         }
         for &(task, duty) in &duties {
             let carries = |&&(other, its): &&(TaskId, Duty)| {
@@ -35,22 +28,22 @@ impl WorkMut<'_> {
             let carrier = duties.iter().find(carries).filter(|_| duty.state != State::PutOff);
             let end = carrier.map(|(_, its)| its.urgency.due);
             if let Some(end) = end.filter(|&end| now < end && end < duty.urgency.due) {
-                self.work.agenda.ride_ends.insert((end, task.plan));
+                self.agenda.ride_ends.insert((end, task.plan));
             }
             if self.plans[&task.plan].has_chains {
-                self.work.agenda.chains.mark_stale(task);
+                self.agenda.chains.mark_stale(task);
             }
-            self.work.agenda.set(task, Some(Duty { rides: carrier.is_some(), ..duty }), now);
+            self.agenda.set(task, Some(Duty { rides: carrier.is_some(), ..duty }), now);
         }
     }
 
     pub(super) fn end_rides(&mut self) {
-        while let Some(&(end, plan)) = self.work.agenda.ride_ends.first()
+        while let Some(&(end, plan)) = self.agenda.ride_ends.first()
             && end <= self.cx.mission_time()
         {
-            self.work.agenda.ride_ends.pop_first();
+            self.agenda.ride_ends.pop_first();
             let count = self.plans.get(&plan).map_or(1, |known| known.header.tasks);
-            let riders = self.work.agenda.within(plan, 0..count).filter(|(_, duty)| duty.rides);
+            let riders = self.agenda.within(plan, 0..count).filter(|(_, duty)| duty.rides);
             for tasks in ranges_of(riders.map(|(task, _)| task.index)) {
                 self.review_duties(plan, tasks);
             }
@@ -59,7 +52,7 @@ impl WorkMut<'_> {
 
     /// The other outputs of its process that go with a task when it is handed on.
     pub(in crate::node::work) fn companions(&self, task: TaskId, duty: Duty) -> Vec<TaskId> {
-        let is_alike = |other| self.work.agenda.get(other).is_some_and(|it| it.state == duty.state);
+        let is_alike = |other| self.agenda.get(other).is_some_and(|it| it.state == duty.state);
         let mut outputs = self.outputs_with(task);
         outputs.retain(|&other| other != task && is_alike(other));
         outputs

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{Running, Sources};
+use super::Sources;
 use crate::ids::{Hash, JobId, NameKey, RunId, TaskId};
 use crate::io::{Effect, Yield};
 use crate::ledger::posts::Print;
-use crate::node::access::WorkMut;
+use crate::node::demand::Running;
+use crate::node::work::WorkMut;
 use crate::node::work::checks::{Check, Expected, Purpose};
 use crate::pack::{Label, Lineage};
 use crate::policy::Urgency;
@@ -21,7 +22,7 @@ impl WorkMut<'_> {
     pub(super) fn start_check(&mut self, is_idle: bool) -> bool {
         let (checks, room) = (&self.work.checks, self.room_for_jobs());
         if checks.due.is_empty()
-            || self.work.slots.running() >= room.cores
+            || self.slots.running() >= room.cores
             || !is_idle && !checks.running.is_empty()
         {
             return false;
@@ -30,7 +31,7 @@ impl WorkMut<'_> {
             !self.plans.contains_key(&check.task.plan)
                 || (is_idle
                     || check.patient_until <= self.cx.now && !self.has_urgent_work(check.task))
-                    && self.work.slots.occupancy.fits(self.share_of(check.task), room)
+                    && self.slots.occupancy.fits(self.share_of(check.task), room)
                     && self.can_finish_check(check.task)
                     && (check.purpose == Purpose::Routine || self.has_budget_to_spare())
         };
@@ -45,13 +46,13 @@ impl WorkMut<'_> {
     /// A check is never suspended, and a restart ends it.
     fn can_finish_check(&self, task: TaskId) -> bool {
         let block = self.plans[&task.plan].plan.block(task.index);
-        self.work.curfew_of_run(self.cx, block, || false).is_none()
+        self.slots.curfew_of_run(self.cx, block, || false).is_none()
     }
 
     fn has_urgent_work(&self, task: TaskId) -> bool {
         let (block, now) = (self.plans[&task.plan].plan.block(task.index), self.cx.mission_time());
         let near = self.local_runtime(self.cx.ledger.expected(block).runtime) * NEAR_RUNTIMES;
-        let mut ready = self.work.agenda.lanes().filter(|it| it.ready > 0).map(|it| it.id.urgency);
+        let mut ready = self.agenda.lanes().filter(|it| it.ready > 0).map(|it| it.id.urgency);
         ready.any(|it| it.due > now && (it.priority > block.priority || it.due - now < near))
     }
 
@@ -59,7 +60,7 @@ impl WorkMut<'_> {
     fn has_budget_to_spare(&self) -> bool {
         let whole = self.cx.fleet.power.of(self.cx.me).budget;
         self.work.checks.is_faulty(self.cx.me)
-            || whole.zip(self.work.budget_left(self.cx)).is_none_or(|(all, left)| left >= all / 2)
+            || whole.zip(self.slots.budget_left(self.cx)).is_none_or(|(all, left)| left >= all / 2)
     }
 
     pub(in crate::node::work) fn can_check(&self, task: TaskId, run: RunId) -> bool {
@@ -73,7 +74,7 @@ impl WorkMut<'_> {
         let cores = block.demand(&self.cx.fleet).cores();
         let longest = self.cx.fleet.power.of(self.cx.me).longest_run(cores);
         let runtime = self.local_runtime(self.cx.ledger.expected(block).runtime);
-        if !self.work.is_able(self.cx, block) || longest.is_some_and(|it| it < runtime) {
+        if !self.slots.is_able(self.cx, block) || longest.is_some_and(|it| it < runtime) {
             return None;
         }
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
@@ -149,8 +150,8 @@ impl WorkMut<'_> {
     /// Tells whether the job was a check. One that fails shows nothing.
     pub(super) fn check_ended(&mut self, id: JobId, yields: &[Yield], unsure: bool) -> bool {
         let Some(check) = self.work.checks.running.remove(&id) else { return false };
-        self.work.slots.occupancy.leave(id, self.cx.now);
-        let was_stopped = self.work.slots.jobs.remove(&id).is_some_and(|it| it.stopping);
+        self.slots.occupancy.leave(id, self.cx.now);
+        let was_stopped = self.slots.jobs.remove(&id).is_some_and(|it| it.stopping);
         self.cx.step.effects.extend(yields.iter().map(|it| Effect::Discard(it.bytes)));
         if !yields.is_empty() && yields.iter().all(|it| !it.failed) {
             self.check_ran(check, yields.iter().map(|it| it.blob.hash).collect(), !unsure);

@@ -7,8 +7,8 @@ use crate::ids::NodeId;
 use crate::ledger::task::{Cause, TaskCell};
 use crate::ledger::values::Trouble;
 use crate::needs::Demand;
-use crate::node::access::WorkMut;
-use crate::node::transport::kind_digest;
+use crate::node::context::kind_digest;
+use crate::node::work::WorkMut;
 use crate::plan::Block;
 use crate::time::Millis;
 
@@ -63,7 +63,7 @@ impl WorkMut<'_> {
         let kind = kind_digest(&block.kind, &block.kind_version);
         let demand = block.demand(&self.cx.fleet);
         // A node that only rests will run the task sooner than one that is gone.
-        let will_run = self.work.failures.is_resting(block.kind_in(&self.cx.fleet))
+        let will_run = self.slots.failures.is_resting(block.kind_in(&self.cx.fleet))
             && demand.fits(self.cx.me)
             && !self.has_had_turn(self.cx.me, block, cell);
         let others = (self.cx.hosts(demand))
@@ -71,7 +71,7 @@ impl WorkMut<'_> {
             .filter(|&host| !(will_run && self.cx.suspects.is_gone(host)));
         let summary = self.summary();
         let order = |&host: &NodeId| {
-            let peer = self.transport.peers().get(&host).filter(|peer| peer.load.is_some());
+            let peer = self.neighbours.peers.get(&host).filter(|peer| peer.load.is_some());
             let has_kind = peer.map(|peer| peer.kinds.contains(&kind));
             // The hosts that are heard of most may be the very ones that lack the program.
             let is_missed = hop < MOST_HOPS / 2

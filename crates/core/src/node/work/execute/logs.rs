@@ -1,17 +1,17 @@
 //! The log of a run that ended well. It travels and is released with its task's result.
 
-use super::LOGS;
 use crate::ids::JobId;
 use crate::io::{Effect, Staged};
-use crate::node::access::WorkMut;
+use crate::node::shelf::LOGS;
 use crate::node::storage::Tenant;
+use crate::node::work::WorkMut;
 use crate::pack::{Blob, GOOD_LOG, Item, Origin};
 
 impl WorkMut<'_> {
     pub fn job_logged(&mut self, id: JobId, bytes: Staged, blob: Blob) {
         let size = self.cx.full_size(blob.size);
         let has_room = self.storage_mut().make_room(size, Tenant::Output).is_ok();
-        let job = self.work.slots.jobs.get(&id).filter(|it| it.task().is_some());
+        let job = self.slots.jobs.get(&id).filter(|it| it.task().is_some());
         let Some(job) = job.filter(|it| has_room && !it.stopping) else {
             return self.cx.effect(Effect::Discard(bytes));
         };

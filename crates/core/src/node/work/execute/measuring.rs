@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::ids::TaskId;
 use crate::ledger::estimates::{Class, Correction, Factor};
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 use crate::plan::Block;
 use crate::time::Millis;
 
@@ -114,7 +114,7 @@ impl Mean {
 impl WorkMut<'_> {
     /// The running tasks that are past their deadline, and how long each has run.
     pub(in crate::node::work) fn overdue_runs(&self) -> impl Iterator<Item = (TaskId, Millis)> {
-        let slots = &self.work.slots;
+        let slots = &self.slots;
         let late = slots.occupancy.occupants(self.cx.now);
         late.filter(|(_, run)| run.urgency.due <= self.cx.mission_time()).flat_map(|(id, run)| {
             let job = &slots.jobs[&id];
@@ -131,7 +131,7 @@ impl WorkMut<'_> {
         let time = ratio(ran, block.runtime) * self.cx.spec().speed;
         let (class, ratios) = (Class::of(block), [time, ratio(output_bytes, block.output_bytes)]);
         let known = self.cx.ledger.correction(class);
-        let news = self.work.slots.measurements.add(class, ratios, known, ran, self.cx.now);
+        let news = self.work.measurements.add(class, ratios, known, ran, self.cx.now);
         if let Some((runs, factors)) = news {
             self.cx.ledger.correct(class, runs, factors);
             // The pace of its chatter was set by the wrong estimates too.
@@ -142,7 +142,7 @@ impl WorkMut<'_> {
     pub fn estimates_changed(&mut self) {
         let mut stale = Vec::new();
         for (plan, known) in self.plans.open() {
-            let first_duty = |tasks| self.work.agenda.within(plan, tasks).next();
+            let first_duty = |tasks| self.agenda.within(plan, tasks).next();
             let blocks =
                 first_duty(0..known.header.tasks).into_iter().flat_map(|_| known.plan.blocks());
             let is_stale = |block: &&Block| {

@@ -3,11 +3,12 @@
 //! A job is started for one of them. Which of the others it makes is decided only when it ends, so a
 //! token that comes or goes meanwhile needs no care.
 
-use super::{End, Running};
+use super::End;
 use crate::ids::{JobId, RunId, TaskId};
 use crate::io::{Effect, Job, JobOutput, Yield};
 use crate::ledger::posts::{Post, Print};
-use crate::node::access::WorkMut;
+use crate::node::demand::Running;
+use crate::node::work::WorkMut;
 use crate::pack::Lineage;
 
 impl WorkMut<'_> {
@@ -55,8 +56,8 @@ impl WorkMut<'_> {
         if self.check_ended(id, &yields, unsure) {
             return;
         }
-        self.work.slots.vacate(id, self.cx.now);
-        let (job, mut prints) = (self.work.slots.jobs.get(&id).cloned(), Vec::new());
+        self.slots.vacate(id, self.cx.now);
+        let (job, mut prints) = (self.slots.jobs.get(&id).cloned(), Vec::new());
         for (place, Yield { bytes, blob, failed }) in yields.into_iter().enumerate() {
             let output =
                 job.as_ref().and_then(|job| self.as_job(job, *job.outputs.get(place)?, failed));
@@ -68,14 +69,14 @@ impl WorkMut<'_> {
                 self.cx.effect(Effect::Discard(bytes));
                 continue;
             };
-            let own_id = JobId(self.work.slots.started);
-            self.work.slots.started += 1;
-            self.work.slots.jobs.insert(own_id, output);
+            let own_id = JobId(self.slots.started);
+            self.slots.started += 1;
+            self.slots.jobs.insert(own_id, output);
             let end = if failed { End::Failed } else { End::Finished { unsure } };
             self.job_ended(own_id, bytes, blob, end);
         }
         self.cx.ledger.post(prints);
-        for task in self.work.slots.jobs.remove(&id).into_iter().flat_map(|job| job.outputs) {
+        for task in self.slots.jobs.remove(&id).into_iter().flat_map(|job| job.outputs) {
             self.review_duties(task.plan, task.alone());
         }
     }
@@ -118,9 +119,9 @@ impl WorkMut<'_> {
 
     /// Stops the job of these outputs, once none of them is this node's duty.
     pub(in crate::node::work) fn stop_unless_wanted(&mut self, outputs: &[TaskId]) {
-        if outputs.iter().all(|&task| self.work.agenda.get(task).is_none()) {
+        if outputs.iter().all(|&task| self.agenda.get(task).is_none()) {
             for &task in outputs {
-                self.work.slots.stop(task, &mut self.cx.step.effects);
+                self.slots.stop(task, &mut self.cx.step.effects);
             }
         }
     }

@@ -6,127 +6,27 @@ use std::ops::Range;
 
 use crate::ids::{JobId, TaskId};
 use crate::io::Write;
-use crate::node::access::WorkMut;
-use crate::node::context::Context;
-use crate::node::work::Work;
-use crate::plan::Block;
+use crate::node::context::LEEWAY;
+use crate::node::demand::Curfew;
+use crate::node::work::WorkMut;
 use crate::policy::Occupant;
 use crate::power::Spending;
 use crate::record::Record;
 use crate::time::{MINUTE, Millis, SECOND, SOL};
 
-/// A node may start, or be switched off, this long before or after the stated time.
-const LEEWAY: Millis = 10 * MINUTE;
 /// A power cut makes a node forget what it has spent in at most this time.
 const SAVING_GAP: Millis = 5 * MINUTE;
 /// A job that should end within this time is left to.
 const LAST_STRETCH: Millis = MINUTE;
 
-#[derive(Debug, Default)]
-pub struct Meter {
-    spending: Spending,
-    /// On the local clock.
-    read_at: Millis,
-    saved_at: Millis,
-    /// The cores in use since it was read.
-    cores: u32,
-    /// What is left of the budget pays for none of the tasks that were ready.
-    is_short: bool,
-}
-
-/// Why a task does not start now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Curfew {
-    Sleep,
-    Budget,
-}
-
-impl Context {
-    /// A wrong clock could put the end of the wake too near in every start, and so keep the node idle.
-    fn knows_time_of_sol(&self) -> bool {
-        let started = self.wall.mission_time(0);
-        let wake = self.fleet.power.of(self.me).wake_at(started);
-        let woke_on_time = wake.is_some_and(|wake| wake.start.abs_diff(started) <= LEEWAY);
-        !self.wall.is_reset() && (woke_on_time || self.wall.is_seconded())
-    }
-
-    /// The wake that it is in. `None` if it cannot tell the time, or is up when it should not be.
-    fn stated_wake(&self) -> Option<Range<Millis>> {
-        let (rhythm, time) = (self.fleet.power.of(self.me), self.mission_time());
-        let wake = rhythm.wake_at(time.saturating_sub(LEEWAY.min(self.now)))?;
-        (self.knows_time_of_sol() && wake.start <= time.saturating_add(LEEWAY)).then_some(wake)
-    }
-
-    /// When the node expects to be switched off, on the local clock. That is at most the leeway ago.
-    /// Outside a stated wake, its start counts as its longest wake's.
-    fn bedtime(&self) -> Option<Millis> {
-        if let Some(wake) = self.stated_wake() {
-            return Some(self.now.saturating_add(wake.end).saturating_sub(self.mission_time()));
-        }
-        let longest = self.fleet.power.of(self.me).longest_wake()?;
-        Some(self.now - self.now % (longest + LEEWAY) + longest)
-    }
-
-    pub(in crate::node) fn keeps_checkpoints(&self, block: &Block) -> bool {
-        self.fleet
-            .kinds
-            .get(block.kind_in(&self.fleet))
-            .is_some_and(|kind| kind.keeps_checkpoints())
-    }
-}
-
-impl Work {
-    /// The slot time that is left of this sol's budget, if there is one.
-    pub fn budget_left(&self, cx: &Context) -> Option<Millis> {
-        Some(cx.fleet.power.of(cx.me).budget?.saturating_sub(self.slots.meter.spending.used))
-    }
-
-    pub(super) fn is_tired(&self, cx: &Context) -> bool {
-        self.slots.meter.is_short || self.budget_left(cx) == Some(0)
-    }
-
-    pub fn is_suspended(&self, task: TaskId) -> bool {
-        let mut jobs = self.slots.jobs.iter();
-        jobs.any(|(&id, job)| job.lineage.task == task && self.slots.occupancy.is_suspended(id))
-    }
-
-    /// What would cut a task of the block short if it started now.
-    pub fn curfew(&self, cx: &Context, block: &Block) -> Option<Curfew> {
-        self.curfew_of_run(cx, block, || cx.keeps_checkpoints(block))
-    }
-
-    pub(super) fn curfew_of_run(
-        &self,
-        cx: &Context,
-        block: &Block,
-        can_go_on_later: impl FnOnce() -> bool,
-    ) -> Option<Curfew> {
-        let rhythm = cx.fleet.power.of(cx.me);
-        rhythm.longest_run(1)?;
-        let cores = block.demand(&cx.fleet).cores();
-        let runtime = (cx.ledger.expected(block).runtime as f64 / cx.spec().speed) as Millis;
-        // Whatever has been learned of its runtime, a host must try it when it has the most to give.
-        let longest = rhythm.longest_run(cores)?;
-        let most = longest - LEEWAY.min(longest / 2);
-        let needed = if can_go_on_later() { 1 } else { runtime.min(most).max(1) };
-        let promised = self.slots.occupancy.occupants(cx.now);
-        let promised = promised.filter(|(id, _)| !self.slots.jobs[id].keeps_checkpoints);
-        let promised: Millis = promised.map(|(_, job)| job.left * u64::from(job.width)).sum();
-        if self.budget_left(cx).is_some_and(|left| left < promised + needed * u64::from(cores)) {
-            return Some(Curfew::Budget);
-        }
-        cx.bedtime().filter(|&bedtime| bedtime < cx.now + needed).map(|_| Curfew::Sleep)
-    }
-}
-
 impl WorkMut<'_> {
     pub fn resume_spending(&mut self, spending: Spending) {
-        self.work.slots.meter.spending = spending;
+        self.slots.meter.spending = spending;
     }
 
     /// A task that gets further in each run will finish however often it is cut short.
     pub fn job_progressed(&mut self, id: JobId) {
-        if let Some(job) = self.work.slots.jobs.get_mut(&id) {
+        if let Some(job) = self.slots.jobs.get_mut(&id) {
             job.listed = false;
             let task = job.lineage.task;
             self.forget_stops(task);
@@ -134,20 +34,20 @@ impl WorkMut<'_> {
     }
 
     pub(super) fn curfew(&self, task: TaskId) -> Option<Curfew> {
-        self.work.curfew(self.cx, self.plans[&task.plan].plan.block(task.index))
+        self.slots.curfew(self.cx, self.plans[&task.plan].plan.block(task.index))
     }
 
     /// No task could start for lack of budget. If none runs either, peers are to take the queue.
     pub(super) fn note_lack_of_budget(&mut self) {
-        if self.work.slots.running() == 0 && !self.work.slots.meter.is_short {
-            self.work.slots.meter.is_short = true;
+        if self.slots.running() == 0 && !self.slots.meter.is_short {
+            self.slots.meter.is_short = true;
             self.cx.pace.status_wanted = true;
         }
     }
 
     /// Charges the time since the last step, and begins a new budget if a sol has passed.
     pub(super) fn read_meter(&mut self) {
-        let (rhythm, meter) = (self.cx.fleet.power.of(self.cx.me), &mut self.work.slots.meter);
+        let (rhythm, meter) = (self.cx.fleet.power.of(self.cx.me), &mut self.slots.meter);
         let Some(budget) = rhythm.budget else { return };
         let passed = self.cx.now - std::mem::replace(&mut meter.read_at, self.cx.now);
         // A node with a budget takes a step in every gap, unless its machine is suspended.
@@ -168,14 +68,14 @@ impl WorkMut<'_> {
 
     /// Notes the cores that are in use from this step on.
     pub(super) fn set_meter(&mut self) {
-        let Some(left) = self.work.budget_left(self.cx) else { return };
-        let cores = self.work.slots.running();
-        let has_stopped = std::mem::replace(&mut self.work.slots.meter.cores, cores) > cores;
-        if has_stopped || self.work.slots.meter.saved_at + SAVING_GAP <= self.cx.now {
-            self.work.slots.meter.saved_at = self.cx.now;
-            self.cx.write(Write::Put(Record::Spending(self.work.slots.meter.spending)));
+        let Some(left) = self.slots.budget_left(self.cx) else { return };
+        let cores = self.slots.running();
+        let has_stopped = std::mem::replace(&mut self.slots.meter.cores, cores) > cores;
+        if has_stopped || self.slots.meter.saved_at + SAVING_GAP <= self.cx.now {
+            self.slots.meter.saved_at = self.cx.now;
+            self.cx.write(Write::Put(Record::Spending(self.slots.meter.spending)));
         }
-        self.cx.wake_at(self.work.slots.meter.saved_at + SAVING_GAP);
+        self.cx.wake_at(self.slots.meter.saved_at + SAVING_GAP);
         if cores > 0 {
             self.cx.wake_at(self.cx.now + left.div_ceil(cores.into()));
         }
@@ -191,8 +91,7 @@ impl WorkMut<'_> {
     /// The tasks that sleep would not excuse: they have overrun, and have had most of the longest wake
     /// without a checkpoint. They would be cut alike in every wake.
     pub(in crate::node::work) fn overlong_tasks(&self) -> Vec<TaskId> {
-        let (slots, longest) =
-            (&self.work.slots, self.cx.fleet.power.of(self.cx.me).longest_wake());
+        let (slots, longest) = (&self.slots, self.cx.fleet.power.of(self.cx.me).longest_wake());
         // Wakes that are stated alike can differ by rounding.
         let is_shorter = |wake: Range<Millis>| Some(wake.end - wake.start + SECOND) < longest;
         if self.cx.stated_wake().is_some_and(is_shorter) {
@@ -211,17 +110,16 @@ impl WorkMut<'_> {
     /// those whose work will outlast the night.
     pub(super) fn shed_jobs(&mut self) {
         let (throttle, is_spent) =
-            (self.work.slots.throttle, self.work.budget_left(self.cx) == Some(0));
+            (self.slots.throttle, self.slots.budget_left(self.cx) == Some(0));
         if throttle.is_none() && !is_spent {
             return;
         }
-        let mut jobs = Vec::from_iter(self.work.slots.occupancy.occupants(self.cx.now));
+        let mut jobs = Vec::from_iter(self.slots.occupancy.occupants(self.cx.now));
         if jobs.extract_if(.., |(_, job)| job.left <= LAST_STRETCH).count() > 0 {
             self.cx.wake_at(self.cx.now + LAST_STRETCH);
         }
         jobs.sort_by_key(|(_, job)| (job.rank(self.cx.mission_time()), job.at_stake()));
-        let mut lasting: u32 =
-            jobs.iter().map(|&(id, _)| self.work.slots.occupancy.cores(id)).sum();
+        let mut lasting: u32 = jobs.iter().map(|&(id, _)| self.slots.occupancy.cores(id)).sum();
         for (id, job) in jobs {
             let is_halted = match throttle.filter(|&(slots, _)| lasting > slots) {
                 Some((_, until)) if self.is_better_elsewhere(id, job, until) => {
@@ -229,12 +127,10 @@ impl WorkMut<'_> {
                     true
                 }
                 Some(_) => self.halt(id, job),
-                None => {
-                    is_spent && self.work.slots.jobs[&id].keeps_checkpoints && self.halt(id, job)
-                }
+                None => is_spent && self.slots.jobs[&id].keeps_checkpoints && self.halt(id, job),
             };
             if is_halted {
-                lasting -= self.work.slots.occupancy.cores(id);
+                lasting -= self.slots.occupancy.cores(id);
                 self.cx.pace.status_wanted = true;
             }
         }
@@ -243,7 +139,7 @@ impl WorkMut<'_> {
     /// Tells whether the job could be suspended or stopped.
     fn halt(&mut self, id: JobId, job: Occupant) -> bool {
         if job.suspendable {
-            self.work.slots.occupancy.suspend(id);
+            self.slots.occupancy.suspend(id);
         } else if self.may_stop(id) {
             self.stop_for_now(id);
         } else {
@@ -254,7 +150,7 @@ impl WorkMut<'_> {
 
     /// A suspended job cannot be handed on. So one is given up if only another node can be in time.
     fn is_better_elsewhere(&self, id: JobId, job: Occupant, until: Millis) -> bool {
-        let task = self.work.slots.jobs[&id].lineage.task;
+        let task = self.slots.jobs[&id].lineage.task;
         let slack = job.urgency.due.saturating_sub(self.cx.mission_time().saturating_add(job.left));
         let demand = self.plans[&task.plan].plan.block(task.index).demand(&self.cx.fleet);
         let has_stand_in = self.cx.hosts(demand).any(|host| host != self.cx.me);

@@ -9,12 +9,11 @@ use std::array;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::occupancy::Capacity;
-use super::{BRIEF_JOBS_A_SLOT, Curfew};
+use super::BRIEF_JOBS_A_SLOT;
 use crate::ids::{JobId, TaskId};
 use crate::needs::Share;
-use crate::node::access::WorkMut;
-use crate::node::work::agenda::State;
+use crate::node::demand::{Capacity, Curfew, State};
+use crate::node::work::WorkMut;
 use crate::node::work::lost_runs::must_run_alone;
 use crate::policy::{Lane, LaneId, Urgency};
 use crate::time::Millis;
@@ -50,17 +49,16 @@ impl WorkMut<'_> {
     /// Gives a free slot to a job, or makes one free. Tells whether there may be more to do.
     pub fn fill_slot(&mut self) -> bool {
         let blocked = self.serve_those_who_wait();
-        let may_start =
-            self.work.agenda.has_ready() && self.cx.is_due(self.work.slots.resting_until);
+        let may_start = self.agenda.has_ready() && self.cx.is_due(self.slots.resting_until);
         let may_check = |it: &mut Self, is_idle| blocked.is_none() && it.start_check(is_idle);
         may_start && (may_check(self, false) || self.start_another(blocked) || self.preempt())
-            || may_check(self, !self.work.agenda.has_ready())
+            || may_check(self, !self.agenda.has_ready())
     }
 
     /// Tells the driver which jobs have been suspended or resumed, and the disk which are running.
     pub fn report_jobs(&mut self) {
         for suspended in [true, false] {
-            self.work.slots.occupancy.announce(suspended, self.cx.now, &mut self.cx.step.effects);
+            self.slots.occupancy.announce(suspended, self.cx.now, &mut self.cx.step.effects);
         }
         self.set_meter();
         let write = match self.is_bedtime() {
@@ -68,15 +66,15 @@ impl WorkMut<'_> {
                 tasks if tasks.is_empty() => self.work.roster.put_away(),
                 tasks => self.work.roster.update(tasks.into_iter()),
             },
-            false => self.work.roster.update(self.work.slots.listed()),
+            false => self.work.roster.update(self.slots.listed()),
         };
         self.cx.step.writes.extend(write);
     }
 
     pub(super) fn room_for_jobs(&self) -> Capacity {
         let memory_bytes = self.cx.spec().memory_bytes.unwrap_or(u64::MAX);
-        let is_spent = self.work.budget_left(self.cx) == Some(0);
-        let cores = if is_spent { 0 } else { self.work.slot_count(self.cx) };
+        let is_spent = self.slots.budget_left(self.cx) == Some(0);
+        let cores = if is_spent { 0 } else { self.slots.slot_count(self.cx) };
         let devices = array::from_fn(|at| self.cx.spec().devices.get(at).map_or(0, |it| it.tasks));
         Capacity { cores, memory_bytes, devices }
     }
@@ -90,7 +88,11 @@ impl WorkMut<'_> {
             .share_of(self.cx.me);
         let alone = self.cx.ledger.task(task).is_some_and(|cell| must_run_alone(cell));
         Share {
-            cores: if alone { self.work.slot_count(self.cx).max(share.cores) } else { share.cores },
+            cores: if alone {
+                self.slots.slot_count(self.cx).max(share.cores)
+            } else {
+                share.cores
+            },
             ..share
         }
     }
@@ -98,38 +100,35 @@ impl WorkMut<'_> {
     /// Starts the reserved task and resumes suspended jobs, as far as they fit.
     fn serve_those_who_wait(&mut self) -> Option<Blocked> {
         let (room, now) = (self.room_for_jobs(), self.cx.now);
-        if let Some(task) = self.work.slots.waiting.reserved.take()
-            && let Some(duty) = self.work.agenda.get(task).filter(|duty| duty.state == State::Ready)
+        if let Some(task) = self.work.waiting.reserved.take()
+            && let Some(duty) = self.agenda.get(task).filter(|duty| duty.state == State::Ready)
             && self.curfew(task).is_none()
             && let share = self.share_of(task)
-            && let Some(wait) = self.work.slots.occupancy.wait_for(share, room, now)
+            && let Some(wait) = self.slots.occupancy.wait_for(share, room, now)
         {
-            if !(self.work.slots.occupancy.fits(share, room)
-                && self.cx.is_due(self.work.slots.resting_until))
+            if !(self.slots.occupancy.fits(share, room) && self.cx.is_due(self.slots.resting_until))
             {
-                self.work.slots.waiting.reserved = Some(task);
+                self.work.waiting.reserved = Some(task);
                 return Some(Blocked { urgency: duty.urgency, wait });
             }
             self.give_slot(task, duty.urgency);
         }
         loop {
             let (job, urgency, cores) =
-                self.work.slots.occupancy.next_to_resume(room, self.cx.mission_time())?;
-            if !self.work.slots.occupancy.fits(cores, room) {
-                let wait = self.work.slots.occupancy.wait_for(cores, room, now)?;
+                self.slots.occupancy.next_to_resume(room, self.cx.mission_time())?;
+            if !self.slots.occupancy.fits(cores, room) {
+                let wait = self.slots.occupancy.wait_for(cores, room, now)?;
                 return Some(Blocked { urgency, wait });
             }
-            self.work.slots.occupancy.resume(job);
+            self.slots.occupancy.resume(job);
         }
     }
 
     /// Starts a task, or reserves room for one. Tells whether it did either.
     fn start_another(&mut self, blocked: Option<Blocked>) -> bool {
-        let (room, used) = (self.room_for_jobs(), self.work.slots.occupancy.used());
+        let (room, used) = (self.room_for_jobs(), self.slots.occupancy.used());
         // The driver knows nothing of a throttle, so it would run the jobs that are ahead at once.
-        let brief = self.work.slots.last_was_brief
-            && self.work.slots.throttle.is_none()
-            && blocked.is_none();
+        let brief = self.slots.last_was_brief && self.slots.throttle.is_none() && blocked.is_none();
         if used.cores >= room.cores.saturating_mul(if brief { BRIEF_JOBS_A_SLOT } else { 1 }) {
             return false;
         }
@@ -147,7 +146,7 @@ impl WorkMut<'_> {
             return has_started;
         }
         let (share, occupancy, now) =
-            (self.share_of(task), &self.work.slots.occupancy, self.cx.mission_time());
+            (self.share_of(task), &self.slots.occupancy, self.cx.mission_time());
         if let Some(Blocked { urgency, wait }) = blocked
             && lane.urgency.rank(now) <= urgency.rank(now)
         {
@@ -158,7 +157,7 @@ impl WorkMut<'_> {
         } else if !occupancy.is_device_taken(share, room)
             && occupancy.wait_for(share, room, self.cx.now).is_some()
         {
-            self.work.slots.waiting.reserved = Some(task);
+            self.work.waiting.reserved = Some(task);
         } else {
             return self.fill_in(next.wait, next.urgency);
         }
@@ -175,10 +174,10 @@ impl WorkMut<'_> {
             let task = self.next_in_lane(*lane).filter(|&task| self.curfew(task).is_none());
             task.map(|task| self.share_of(task)).is_some_and(|share| {
                 share.most_on_device(spec).is_some_and(|runs| runs * share.cores < room.cores)
-                    && self.work.slots.occupancy.fits(share, room)
+                    && self.slots.occupancy.fits(share, room)
             })
         };
-        let lanes = self.work.agenda.lanes().map(|lane| lane.id);
+        let lanes = self.agenda.lanes().map(|lane| lane.id);
         let lanes = lanes.filter(|it| it.width > 1 && standing(it.urgency) >= standing(picked));
         lanes.filter(suits).max_by_key(|it| it.urgency.rank(now))
     }
@@ -192,24 +191,24 @@ impl WorkMut<'_> {
             let may = self.local_runtime(lane.runtime) <= within
                 || lane.id.urgency.rank(now) > waiting.rank(now);
             (may && self.curfew(task).is_none()
-                && self.work.slots.occupancy.fits(self.share_of(task), room))
+                && self.slots.occupancy.fits(self.share_of(task), room))
             .then_some((task, lane.id.urgency))
         };
         let best =
-            self.work.agenda.lanes().filter_map(suits).max_by_key(|(_, urgency)| urgency.rank(now));
+            self.agenda.lanes().filter_map(suits).max_by_key(|(_, urgency)| urgency.rank(now));
         best.map(|(task, urgency)| self.give_slot(task, urgency)).is_some()
     }
 
     fn give_slot(&mut self, task: TaskId, urgency: Urgency) {
-        self.work.slots.occupancy.announce(true, self.cx.now, &mut self.cx.step.effects);
+        self.slots.occupancy.announce(true, self.cx.now, &mut self.cx.step.effects);
         // A job that is handed over ahead would take the slot that a resumed one is about to have.
-        if self.work.slots.running() >= self.work.slot_count(self.cx) {
-            self.work.slots.occupancy.announce(false, self.cx.now, &mut self.cx.step.effects);
+        if self.slots.running() >= self.slots.slot_count(self.cx) {
+            self.slots.occupancy.announce(false, self.cx.now, &mut self.cx.step.effects);
         }
         if self.start_job(task, urgency).is_none() {
             self.rest();
         }
-        self.cx.pace.status_wanted |= !self.work.agenda.has_ready();
+        self.cx.pace.status_wanted |= !self.agenda.has_ready();
     }
 
     pub(super) fn local_runtime(&self, runtime: Millis) -> Millis {
@@ -223,7 +222,7 @@ impl WorkMut<'_> {
             return false;
         }
         let (jobs, occupants): (Vec<_>, Vec<_>) =
-            self.work.slots.occupancy.occupants(self.cx.now).unzip();
+            self.slots.occupancy.occupants(self.cx.now).unzip();
         for lane in lanes {
             let victims =
                 self.cx.policy.borrow_mut().preempt(&self.summary().view(), &lane, &occupants);
@@ -234,7 +233,7 @@ impl WorkMut<'_> {
             }
             let gap = (lane.id.urgency.due - self.cx.mission_time()) / ASKING_SHARE;
             let at = self.cx.now + gap.max(LEAST_ASKING_GAP);
-            self.work.slots.waiting.ask_at.insert(lane.id, at);
+            self.work.waiting.ask_at.insert(lane.id, at);
             self.cx.wake_at(at);
         }
         false
@@ -244,26 +243,26 @@ impl WorkMut<'_> {
     fn lanes_in_the_queue_too_long(&mut self) -> Vec<Lane> {
         let (now, mission) = (self.cx.now, self.cx.mission_time());
         // Jobs that were handed over ahead are brief, and some have no slot to give up.
-        if self.work.slots.occupancy.used().cores > self.cx.spec().slots
-            || !self.cx.is_due(self.work.slots.waiting.look_at)
+        if self.slots.occupancy.used().cores > self.cx.spec().slots
+            || !self.cx.is_due(self.work.waiting.look_at)
         {
             return Vec::new();
         }
-        let Waiting { ask_at, reserved, .. } = &mut self.work.slots.waiting;
+        let Waiting { ask_at, reserved, .. } = &mut self.work.waiting;
         ask_at.retain(|_, &mut at| at > now);
-        let first = reserved.and_then(|task| self.work.agenda.get(task)).map(|duty| duty.lane());
+        let first = reserved.and_then(|task| self.agenda.get(task)).map(|duty| duty.lane());
         let (mut lanes, mut count, mut wake_at) = (Vec::new(), 0, Millis::MAX);
-        for lane in self.work.agenda.lanes().inspect(|_| count += 1).filter(|lane| lane.ready > 0) {
+        for lane in self.agenda.lanes().inspect(|_| count += 1).filter(|lane| lane.ready > 0) {
             let (rank, left) =
                 (lane.id.urgency.rank(mission), lane.id.urgency.due.saturating_sub(mission));
             let lesser =
-                self.work.slots.occupancy.occupants(now).filter(|(_, it)| it.rank(mission) < rank);
+                self.slots.occupancy.occupants(now).filter(|(_, it)| it.rank(mission) < rank);
             let longest = lesser.map(|(_, it)| it.left).max();
             let is_next =
                 first.is_none_or(|first| first == lane.id || first.urgency.rank(mission) < rank);
             let Some(longest) = longest.filter(|_| left > 0 && is_next) else { continue };
             let brief = (left / BRIEF_SHARE).min(self.local_runtime(lane.runtime) * BRIEF_RUNTIMES);
-            match self.work.slots.waiting.ask_at.get(&lane.id) {
+            match self.work.waiting.ask_at.get(&lane.id) {
                 None if longest > brief => lanes.push(lane),
                 // The job may turn out longer than expected.
                 None => wake_at = wake_at.min(now + (left / ASKING_SHARE).max(LEAST_ASKING_GAP)),
@@ -272,7 +271,7 @@ impl WorkMut<'_> {
         }
         self.cx.wake_at(wake_at);
         if count > FEW_LANES && lanes.is_empty() {
-            self.work.slots.waiting.look_at = now + LEAST_ASKING_GAP;
+            self.work.waiting.look_at = now + LEAST_ASKING_GAP;
         }
         lanes.sort_by_key(|lane| Reverse(lane.id.urgency.rank(mission)));
         lanes
@@ -286,13 +285,12 @@ impl WorkMut<'_> {
         };
         let may_stop = |job| self.may_stop(job);
         let (share, room) = (self.share_of(task), self.room_for_jobs());
-        let Some(clearance) = self.work.slots.occupancy.clear(share, room, victims, may_stop)
-        else {
+        let Some(clearance) = self.slots.occupancy.clear(share, room, victims, may_stop) else {
             return false;
         };
-        let is_new = self.work.slots.waiting.reserved.replace(task) != Some(task);
+        let is_new = self.work.waiting.reserved.replace(task) != Some(task);
         for &job in &clearance.suspend {
-            self.work.slots.occupancy.suspend(job);
+            self.slots.occupancy.suspend(job);
         }
         for &job in &clearance.stop {
             self.stop_for_now(job);

@@ -5,7 +5,7 @@
 
 use crate::ids::{JobId, TaskId};
 use crate::io::{Effect, Write};
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 use crate::record::Record;
 use crate::time::Millis;
 
@@ -14,13 +14,13 @@ const MOST_STOPS: u64 = 16;
 
 impl WorkMut<'_> {
     pub(super) fn may_stop(&self, id: JobId) -> bool {
-        let slots = &self.work.slots;
+        let slots = &self.slots;
         let lost = slots.jobs[&id].task().and_then(|task| slots.lost_to_stops.get(&task));
         lost.is_none_or(|&lost| lost < slots.occupancy.runtime(id))
     }
 
     pub(super) fn stop_for_now(&mut self, id: JobId) {
-        let (slots, agenda) = (&mut self.work.slots, &self.work.agenda);
+        let (slots, agenda) = (&mut self.slots, &self.agenda);
         let Some(task) = slots.jobs[&id].task() else {
             slots.jobs.entry(id).and_modify(|check| check.stopping = true);
             slots.occupancy.stop(id);
@@ -35,18 +35,18 @@ impl WorkMut<'_> {
     }
 
     pub(super) fn forget_stops(&mut self, task: TaskId) {
-        if self.work.slots.lost_to_stops.remove(&task).is_some() {
+        if self.slots.lost_to_stops.remove(&task).is_some() {
             self.save_stops();
         }
     }
 
     /// A node may restart as often as it is throttled.
     fn save_stops(&mut self) {
-        let stops = self.work.slots.lost_to_stops.clone().into_iter().collect();
+        let stops = self.slots.lost_to_stops.clone().into_iter().collect();
         self.cx.write(Write::Put(Record::Stops(stops)));
     }
 
     pub fn load_stops(&mut self, stops: Vec<(TaskId, Millis)>) {
-        self.work.slots.lost_to_stops.extend(stops);
+        self.slots.lost_to_stops.extend(stops);
     }
 }

@@ -4,9 +4,9 @@ use super::lacked_room;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::ledger::values::{Appetite, Trouble};
-use crate::node::access::WorkMut;
-use crate::node::transport::kind_digest;
-use crate::node::work::agenda::State;
+use crate::node::context::kind_digest;
+use crate::node::demand::State;
+use crate::node::work::WorkMut;
 use crate::plan::Block;
 
 /// How welcome a task would be on a peer, worst first.
@@ -42,7 +42,7 @@ impl WorkMut<'_> {
                 let is_hungry = |trouble: &Trouble| trouble.appetite == Appetite::Probes;
                 // One that is running something may be running the last probe.
                 let is_idle =
-                    self.transport.peers()[&to].load.as_ref().is_some_and(|load| load.running == 0);
+                    self.neighbours.peers[&to].load.as_ref().is_some_and(|load| load.running == 0);
                 let is_probe = is_idle
                     && cell.failures().next().is_none()
                     && self.trouble(to, block).is_some_and(is_hungry);
@@ -56,13 +56,13 @@ impl WorkMut<'_> {
     pub(in crate::node::work) fn has_taker(&self, task: TaskId) -> bool {
         let Some(cell) = self.cx.ledger.task(task) else { return false };
         let block = self.plans[&task.plan].plan.block(task.index);
-        let mut peers = self.transport.peers().keys();
+        let mut peers = self.neighbours.peers.keys();
         peers.any(|&peer| self.welcome(task, block, cell, peer) == Welcome::Good)
     }
 
     fn welcome(&self, task: TaskId, block: &Block, cell: &TaskCell, node: NodeId) -> Welcome {
         let Some((peer, load)) =
-            self.transport.peers().get(&node).and_then(|p| Some((p, p.load.as_ref()?)))
+            self.neighbours.peers.get(&node).and_then(|p| Some((p, p.load.as_ref()?)))
         else {
             return Welcome::None;
         };
@@ -96,7 +96,7 @@ impl WorkMut<'_> {
 
     /// Nothing, until a run has shown that the output can be too large.
     pub(super) fn room_needed(&self, task: TaskId, block: &Block, cell: &TaskCell) -> u64 {
-        let seen = self.work.failures.cramped.get(&task).copied();
+        let seen = self.slots.failures.cramped.get(&task).copied();
         let was_cramped = cell.failures().any(lacked_room);
         seen.unwrap_or(if was_cramped { block.output_bytes } else { 0 })
     }
@@ -105,7 +105,7 @@ impl WorkMut<'_> {
     fn has_larger_runner(&self, task: TaskId, block: &Block, cell: &TaskCell, to: NodeId) -> bool {
         let needed = self.room_needed(task, block, cell);
         let room =
-            self.transport.peers()[&to].load.as_ref().map_or(0, |load| load.result_room_bytes);
+            self.neighbours.peers[&to].load.as_ref().map_or(0, |load| load.result_room_bytes);
         needed > room
             && self.cx.fleet.ids().any(|node| {
                 let spec = self.cx.fleet.node(node);

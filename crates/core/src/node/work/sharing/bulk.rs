@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use crate::ids::TaskId;
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 
 /// The most blocks that are compared for one free slot.
 const MOST_BLOCKS: usize = 8;

@@ -7,9 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::{Chain, Earmarks, ROUND_INPUTS, ROUND_TASKS};
 use crate::ids::{NodeId, TaskId};
-use crate::node::access::WorkMut;
-use crate::node::plans::Inputs;
-use crate::node::work::agenda::{State, Step};
+use crate::node::demand::{State, Step};
+use crate::node::directory::Inputs;
+use crate::node::work::WorkMut;
 use crate::policy::{LaneId, Links};
 use crate::time::Millis;
 
@@ -20,15 +20,15 @@ impl WorkMut<'_> {
     /// Files the tasks whose duties have changed, and asks for another step if they are too many.
     pub(in crate::node::work) fn review_chains(&mut self) {
         for _ in 0..self.cx.limits.step_tasks {
-            let Some(task) = self.work.agenda.chains.next_stale() else { return };
+            let Some(task) = self.agenda.chains.next_stale() else { return };
             let step = self.as_step(task);
-            self.work.agenda.file_step(task, step);
+            self.agenda.file_step(task, step);
         }
         self.cx.wake_at(self.cx.now + 1);
     }
 
     fn as_step(&self, task: TaskId) -> Option<Step> {
-        let duty = self.work.agenda.get(task)?;
+        let duty = self.agenda.get(task)?;
         let known = &self.plans[&task.plan];
         if !matches!(duty.state, State::Waiting | State::Short) || duty.rides {
             return None;
@@ -47,7 +47,7 @@ impl WorkMut<'_> {
 
     /// Earmarks the rest of the chains whose earlier steps the peer has been given, or has claimed.
     pub(super) fn earmark_left_behind(&self, earmarks: &mut Earmarks, to: NodeId) {
-        let chains = &self.work.agenda.chains;
+        let chains = &self.agenda.chains;
         let mut inputs = 0;
         for &task in chains.left_behind.iter().take(ROUND_INPUTS as usize) {
             if let Some(step) = chains.step(task).filter(|_| inputs < ROUND_INPUTS)
@@ -62,7 +62,7 @@ impl WorkMut<'_> {
 
     /// The lane's work among the steps behind a task. Each counts as an input that was looked up.
     pub(super) fn work_behind(&self, head: TaskId, lane: LaneId, inputs: &mut u32) -> Millis {
-        let chains = &self.work.agenda.chains;
+        let chains = &self.agenda.chains;
         let (mut open, mut work) = (Vec::from_iter(chains.after(head)), 0);
         for _ in 0..ROUND_TASKS {
             let Some(task) = open.pop() else { break };
@@ -80,7 +80,7 @@ impl WorkMut<'_> {
         to: NodeId,
         inputs: &mut u32,
     ) -> Chain {
-        let (chains, mut open) = (&self.work.agenda.chains, VecDeque::from_iter(first));
+        let (chains, mut open) = (&self.agenda.chains, VecDeque::from_iter(first));
         let (mut steps, mut lacking) = (Chain::new(), BTreeSet::new());
         while let Some(task) = open.pop_front().filter(|_| steps.len() < ROUND_TASKS) {
             // A step is never the probe of a peer that is in trouble.

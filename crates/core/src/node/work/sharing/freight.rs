@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use crate::ids::{NodeId, PackId, TaskId};
-use crate::node::access::WorkMut;
-use crate::node::work::agenda::Group;
+use crate::node::demand::Group;
+use crate::node::work::WorkMut;
 use crate::policy::{Freight, LaneId};
 
 /// The most tasks whose inputs are looked up in one step.
@@ -35,10 +35,10 @@ impl Lading<'_> {
 
 impl WorkMut<'_> {
     pub(super) fn sort_groups(&mut self) {
-        let mut groups = std::mem::take(&mut self.work.agenda.groups);
+        let mut groups = std::mem::take(&mut self.agenda.groups);
         let with_size = |pack| Some((pack, self.storage.shelf().get(pack)?.usage.bytes));
         groups.sort(SORTED_TASKS, |task| self.lead_pack(task).and_then(with_size));
-        self.work.agenda.groups = groups;
+        self.agenda.groups = groups;
     }
 
     /// The pack here that holds the task's lead input.
@@ -62,9 +62,9 @@ impl WorkMut<'_> {
                 ),
             }
         };
-        let groups = self.work.agenda.groups.iter().filter_map(|(lane, pack, group)| {
+        let groups = self.agenda.groups.iter().filter_map(|(lane, pack, group)| {
             let bytes = pack.map_or(Some(0), |pack| bytes(pack, group.pack_bytes))?;
-            let depth = self.work.agenda.depth(lane);
+            let depth = self.agenda.depth(lane);
             let [work, bytes] = [group.work, bytes].map(|it| (it as f64 * depth) as u64);
             Some((Freight { lane, work, bytes }, group))
         });

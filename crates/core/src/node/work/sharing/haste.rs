@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use super::Earmarks;
 use crate::ids::{NodeId, TaskId};
-use crate::node::access::WorkMut;
-use crate::node::work::agenda::{Duty, State};
+use crate::node::demand::{Duty, State};
+use crate::node::work::WorkMut;
 use crate::time::Millis;
 
 /// A wait for the next status matters if it can take one part in this many of the time that is left.
@@ -46,12 +46,12 @@ impl WorkMut<'_> {
         let Some(left) = self.time_left(duty).filter(|_| duty.state == State::Ready) else {
             return;
         };
-        let has_faster = || self.transport.peers().keys().any(|&peer| self.is_much_faster(peer));
+        let has_faster = || self.neighbours.peers.keys().any(|&peer| self.is_much_faster(peer));
         let is_slow = self.slow_run(duty).is_some() && has_faster();
         if !is_slow && left / STATUS_PARTS >= self.cx.pace.status_period() {
             return;
         }
-        self.work.haste.is_pressed |= match self.work.agenda.get(task) {
+        self.work.haste.is_pressed |= match self.agenda.get(task) {
             Some(before) => matches!(before.state, State::Waiting | State::Short),
             // Among equals, what was handed over might be handed straight back.
             None => is_slow,
@@ -60,7 +60,7 @@ impl WorkMut<'_> {
 
     /// The peers to offer work to now, by the loads that they last told. The fastest comes first.
     pub fn peers_to_press(&mut self) -> Vec<NodeId> {
-        let (agenda, haste) = (&self.work.agenda, &mut self.work.haste);
+        let (agenda, haste) = (&self.agenda, &mut self.work.haste);
         haste.left.retain(|&task, _| agenda.get(task).is_some_and(|it| it.state == State::Ready));
         haste.left.values().for_each(|&until| self.cx.wake_at(until));
         if !haste.is_pressed || !self.cx.is_due(self.cx.pace.offers.ready_at(false)) {
@@ -68,7 +68,7 @@ impl WorkMut<'_> {
         }
         haste.is_pressed = false;
         self.cx.pace.offers.spend(self.cx.now);
-        let peers = self.transport.peers().iter().filter(|(_, it)| it.level && it.load.is_some());
+        let peers = self.neighbours.peers.iter().filter(|(_, it)| it.level && it.load.is_some());
         let mut peers = Vec::from_iter(peers.map(|(&peer, _)| peer));
         let speed = |&node: &NodeId| self.cx.fleet.node(node).speed;
         peers.sort_by(|a, b| speed(b).total_cmp(&speed(a)));
@@ -81,7 +81,7 @@ impl WorkMut<'_> {
             return;
         }
         for &task in earmarks.groups.iter().flat_map(|(_, tasks)| tasks) {
-            if let Some(runtime) = self.work.agenda.get(task).and_then(|it| self.slow_run(it)) {
+            if let Some(runtime) = self.agenda.get(task).and_then(|it| self.slow_run(it)) {
                 let until = self.cx.now + runtime / PATIENCE_PARTS;
                 self.cx.wake_at(*self.work.haste.left.entry(task).or_insert(until));
             }

@@ -6,7 +6,7 @@
 use crate::fleet::Role;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::TaskCell;
-use crate::node::access::WorkMut;
+use crate::node::work::WorkMut;
 use crate::plan::Block;
 use crate::policy::LaneId;
 use crate::time::{MINUTE, Millis};
@@ -36,7 +36,7 @@ impl WorkMut<'_> {
     ) -> bool {
         self.is_dealer(self.cx.me)
             && self.suits_a_relay(block, cell)
-            && (self.work.agenda.get(task))
+            && (self.agenda.get(task))
                 .is_none_or(|duty| duty.is_relayed && !self.is_unsold(task, duty.lane()))
     }
 
@@ -46,7 +46,7 @@ impl WorkMut<'_> {
         let met =
             self.cx.ledger.profile(self.cx.me).into_iter().flat_map(|it| &it.value.neighbours);
         let minutes = met.filter(|&&(node, _)| has_slots(node)).map(|&(_, minutes)| minutes);
-        let unsold_for = self.work.agenda.unsold_for(lane, self.cx.mission_time());
+        let unsold_for = self.agenda.unsold_for(lane, self.cx.mission_time());
         unsold_for > span / SPAN_SHARE
             && unsold_for > WAITS * minutes.min().map_or(0, Millis::from) * MINUTE
     }
@@ -56,8 +56,8 @@ impl WorkMut<'_> {
             return;
         }
         let mut unsold: Vec<TaskId> = Vec::new();
-        for lane in self.work.agenda.lanes() {
-            let ready = self.work.agenda.ready(lane.id).into_iter().flatten();
+        for lane in self.agenda.lanes() {
+            let ready = self.agenda.ready(lane.id).into_iter().flatten();
             unsold.extend(ready.take_while(|&&task| self.is_unsold(task, lane.id)));
         }
         for span in unsold.chunk_by(|task, next| next.follows(*task)) {

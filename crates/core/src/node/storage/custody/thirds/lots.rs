@@ -3,8 +3,8 @@
 use super::{LONGEST_REST, Thirds, claim};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
-use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::storage::StorageMut;
 use crate::node::storage::stowing::TURN_GAP;
 use crate::policy::Figure;
 use crate::time::Millis;
@@ -55,7 +55,7 @@ impl StorageMut<'_> {
             return None;
         }
         let (to, first, mut room) = thirds.neighbours.iter().find_map(|(&id, neighbour)| {
-            let peer = self.transport.peers().get(&id)?;
+            let peer = self.neighbours.peers.get(&id)?;
             let room = peer.load.as_ref()?.figures.get(Figure::RoomForThirds)?;
             (neighbour.lot.rests_until <= cx.now && peer.send_queue.is_idle()).then_some((
                 id,
@@ -63,7 +63,7 @@ impl StorageMut<'_> {
                 room,
             ))
         })?;
-        let queue = &self.transport.peers()[&to].send_queue;
+        let queue = &self.neighbours.peers[&to].send_queue;
         let (mut bare, mut packs, mut rest) = (thirds.bare.from(first), Vec::new(), TURN_GAP);
         for pack in bare.by_ref().take(cx.limits.turn_names) {
             if !queue.is_open(pack) || queue.known_to_have(pack) || !thirds.is_for(cx, pack, to) {

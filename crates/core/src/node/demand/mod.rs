@@ -1,0 +1,24 @@
+//! What is asked of this node: the tasks that it should run, the jobs that it is running, and the
+//! names that any node wants.
+
+mod agenda;
+mod arrears;
+mod chains;
+mod displaced;
+mod failures;
+mod fetches;
+mod groups;
+mod missing;
+mod occupancy;
+mod requests;
+mod slots;
+
+pub use self::agenda::{Agenda, Duty, State};
+pub use self::chains::Step;
+pub use self::displaced::{Displaced, TURN_BEATS};
+pub use self::failures::Excused;
+pub use self::groups::Group;
+pub use self::missing::Reader;
+pub use self::occupancy::Capacity;
+pub use self::requests::{Asker, List, Requests, TASKS_A_STEP, WANTS};
+pub use self::slots::{Curfew, Running, Slots};
