@@ -349,7 +349,7 @@ impl Shelf {
         for (&pack, &slot) in &self.packs {
             let stored = self.in_memory(pack).filter(|stored| stored.manifest.id == pack);
             let Stored { manifest, plans, .. } =
-                stored.ok_or(format!("cannot find pack {pack}"))?;
+                stored.ok_or_else(|| format!("cannot find pack {pack}"))?;
             agrees("a pack's plans", plans, &manifest.plans())?;
             agrees("a pack in memory stowed", self.stowed.has(pack), false)?;
             for (item, index) in manifest.items.iter().zip(0..) {

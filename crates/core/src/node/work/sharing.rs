@@ -133,7 +133,7 @@ impl WorkMut<'_> {
                 |bytes, offered_by| offered_by == Some(to) || bytes <= load.result_room_bytes;
             let stuck = self.agenda.misfits.iter().copied().chain(self.requests.blocked_tasks(
                 self.plans,
-                &self.agenda,
+                self.agenda,
                 fits,
             ));
             self.earmark(&mut earmarks, to, stuck.take(ROUND_TASKS), Millis::MAX);
