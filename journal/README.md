@@ -130,6 +130,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The kernel reports signals](decisions/the-kernel-reports-signals.md)
 - [The machine that a task sees](decisions/a-tasks-machine.md)
 - [The main job, and the shape that it forced](decisions/main-job.md)
+- [The node is a stack of layers](decisions/layers-of-the-node.md)
 - [The outlook](decisions/outlook.md)
 - [The paths that a task is given](decisions/the-outputs-name.md)
 - [The real API in the simulator](decisions/the-api-in-the-simulator.md)
