@@ -306,7 +306,10 @@ impl Shelf {
         self.to_recheck.remove(pack);
         let (stored, mut gone) = self.take(pack)?;
         self.used_bytes -= stored.usage.bytes;
-        gone.retain(|&index| !self.holds(NameKey::of(&stored.manifest.items[index].name)));
+        gone.retain(|&index| {
+            let name = NameKey::of(&stored.manifest.items[index].name);
+            self.stowed.vault.is_only_in(pack, name) || !self.holds(name)
+        });
         let names = gone.into_iter().map(|index| stored.manifest.items[index].name.clone());
         self.name_changes.extend(names.map(NameChange::Left));
         Some(stored)

@@ -360,6 +360,10 @@ impl StorageMut<'_> {
     /// Only what may go counts against the limit, or a rover that must keep many items would have no cache.
     fn trim_idle_items(&mut self) {
         let level = EvictionLevel::Cached;
+        // This count takes a look at each pack, and the next at each name.
+        if self.spares(level).map(|it| it.manifest.items.len()).sum::<usize>() <= ROVER_ITEMS {
+            return;
+        }
         let idle = Vec::from_iter(self.spares(level).filter(|it| {
             self.is_within(level, it)
                 && !self.requests.awaits_reader(it.manifest.id, it.usage.reads, self.cx.now)
