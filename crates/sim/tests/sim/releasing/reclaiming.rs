@@ -164,3 +164,34 @@ fn sweeps_cross_a_fleet_whose_nodes_take_only_their_own_basins_state() -> Outcom
 fn released_raw_data_is_deleted_only_on_current_acknowledgments() {
     corvid_sim::swarm::Case::new(2_002_100_629).run().unwrap();
 }
+
+/// The lander that deletes first has not heard of the pins. Its mark reaches each of the others alone.
+#[test]
+#[should_panic(expected = "packs of it")]
+fn known_issue_data_that_two_nodes_rescue_is_stored_once_on_each() {
+    const NAME: &str = "raw/frame";
+    let mut world = Script::new().rovers(1, "2 GB").landers(2).with(&release(1, "raw/")).start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.put_now(rover, NAME, 40 * MB).unwrap();
+    world.run_until(HOUR).unwrap();
+    assert!(world.wait_for(HOUR, |it| all.iter().any(|&node| !has(it, node, NAME))).unwrap());
+    world.cut_all(&all);
+    let (first, second) = if has(&world, near, NAME) { (far, near) } else { (near, far) };
+    for node in [rover, second] {
+        world.command(node, Command::Pin { node, names: vec![NAME.into()], keep: true }).unwrap();
+    }
+    for node in [rover, second] {
+        world.connect(node, first, FAST / 1_000);
+        world.run_for(MINUTE).unwrap();
+        world.cut(node, first);
+    }
+    world.connect_all(&all, FAST);
+    world.run_for(SOL).unwrap();
+    let count = |node| {
+        let packs = world.disk(node).good_packs();
+        packs.iter().filter(|pack| pack.items.iter().any(|it| &*it.name == NAME)).count()
+    };
+    assert!(all.iter().all(|&node| count(node) > 0));
+    assert_eq!([near, far].map(count), [1, 1], "packs of it");
+}
