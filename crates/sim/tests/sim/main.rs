@@ -9,6 +9,7 @@ mod collapse;
 mod cramped;
 mod decrees;
 mod derived;
+mod doubts;
 mod draining;
 mod effort;
 mod estimates;

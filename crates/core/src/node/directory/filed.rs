@@ -63,8 +63,8 @@ pub struct Filed {
     stalled: BTreeMap<PlanId, u64>,
     file_digest: OnceCell<u64>,
     by_homes: BTreeMap<SmallVec<[NodeId; 2]>, Dated>,
-    /// Each after when it was filed. This too goes on listing a plan that is taken back.
-    dates: Vec<(Millis, PlanId)>,
+    /// When each was last filed. This too goes on listing a plan that is taken back.
+    dates: BTreeMap<PlanId, Millis>,
     plans: usize,
     tasks: u64,
 }
@@ -84,7 +84,7 @@ impl Filed {
             needed,
             stalled,
             by_homes,
-            dates: Vec::new(),
+            dates: BTreeMap::new(),
             plans,
             tasks,
         }
@@ -123,7 +123,12 @@ impl Filed {
 
     /// Those that may have been filed at this mission time or later.
     pub fn since(&self, time: Millis) -> impl Iterator<Item = PlanId> {
-        self.dates.iter().filter(move |it| it.0 >= time).map(|it| it.1)
+        self.dates.iter().filter(move |it| *it.1 >= time).map(|it| *it.0)
+    }
+
+    /// Whether it has lain filed since before this mission time.
+    pub fn was_before(&self, id: PlanId, time: Millis) -> bool {
+        self.dates.get(&id).is_some_and(|&filed| filed < time) && self.has(id)
     }
 
     pub fn stalled(&self) -> impl Iterator<Item = PlanId> {
@@ -198,7 +203,8 @@ impl Filed {
         }
         self.names.add(header.name.as_bytes(), id);
         self.by_homes.entry(header.homes.clone()).or_default().push((header.submitted, id));
-        self.dates.push((*filed, id));
+        let date = self.dates.entry(id).or_default();
+        *date = (*date).max(*filed);
         self.plans += 1;
         self.tasks += u64::from(header.tasks);
     }

@@ -11,6 +11,7 @@ use super::Names;
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
+use crate::ledger::timing::Timing;
 use crate::ledger::trust::Fault;
 use crate::node::context::Context;
 use crate::node::directory::Directory;
@@ -213,7 +214,12 @@ impl Lookup<'_> {
             Some(made) => (made >= fault.since).then_some(made),
             None => {
                 let due = submitted.saturating_add(known.plan.block(task.index).deadline);
-                (due >= fault.since).then_some(submitted)
+                // Only a home gets every result, so only there does the lack of one call for a flag.
+                let is_late = known.header.homes.contains(&self.cx.me)
+                    && self.cx.ledger.task(task).is_some_and(|it| it.timing == Timing::Late);
+                let was_made_before = due < fault.since && !is_late
+                    || self.plans.filed.was_before(task.plan, fault.since);
+                (!was_made_before).then_some(submitted)
             }
         }
     }
