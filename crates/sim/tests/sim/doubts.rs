@@ -1,11 +1,11 @@
-//! Doubts about results that their home no longer has, so that it cannot tell when they were made.
+//! Checks that lack evidence: of results that their home no longer has, or by runs that are unsure.
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
 use corvid_core::ledger::trust::Ruling;
 use corvid_core::time::{HOUR, SOL};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation, Varying};
 
 use crate::{FAST, Outcome, audited};
 
@@ -59,5 +59,28 @@ fn a_released_result_is_doubted_only_if_its_plan_was_not_filed_before_the_fault(
         assert_eq!(world.audit().was_flagged("t/1"), is_doubted);
         audited(world);
     }
+    Ok(())
+}
+
+/// As in seed 2345020031. An unsure run that differs shows nothing, so those that agree are no fair sample.
+#[test]
+fn a_kind_that_varies_gets_no_node_blamed_beside_nodes_whose_runs_are_unsure() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{1..1000}'\nkind = 'work'\nruntime = '5s'\n\
+                output_size = '1 kB'\ndeadline = '2 sol'";
+    let varying = Varying { share: 0.3, only_on: None, by_processor: false };
+    let mut world =
+        Script::new().rovers(2, "64 GB").landers(1).submit("lander-1", plan).start_exactly(
+            Options {
+                varying: [("work".into(), varying)].into(),
+                unsure: ["rover-2", "lander-1"].map(|it| (it.into(), 0.0)).into(),
+                ..Options::default()
+            },
+        );
+    let all @ [sure, _, home] = world.ids(["rover-1", "rover-2", "lander-1"]);
+    world.connect_all(&all, FAST);
+    let is_blamed = |it: &Simulation| it.node(home).unwrap().ledger().fault(sure).is_some();
+    assert!(!world.wait_for(12 * HOUR, is_blamed)?, "a sound node is blamed");
+    let card = &world.node(home).unwrap().ledger().card(sure).unwrap().value;
+    assert!(card.has_differed());
     Ok(())
 }

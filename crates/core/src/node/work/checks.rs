@@ -191,7 +191,8 @@ impl WorkMut<'_> {
         let is_settled = wrong.is_empty() || check.given.contains(&hashes);
         let first_made = wrong.iter().map(|it| it.made.unwrap_or(now)).min();
         match (check.given.len(), first_made) {
-            (0, None) => {
+            // Without the unsure runs that differ, those that agree would make any kind look steady.
+            (0, None) if is_sure => {
                 let made = check.expected.iter().flatten().filter_map(|it| it.made).max();
                 self.count_check(&kind, maker, Outcome::Agreed(made))
             }

@@ -99,7 +99,9 @@ impl WorkMut<'_> {
         let inquires = has_wants
             && under_way.all(|it| it.purpose == Purpose::Routine)
             && self.cx.is_due(checks.picking.in_vain_until);
-        if !inquires && checks.picking.owed.is_empty()
+        // An unsure run counts for nothing, so its questions would never be settled.
+        if self.cx.is_unsure
+            || !inquires && checks.picking.owed.is_empty()
             || !self.cx.is_due(checks.picking.rests_until)
         {
             return;
