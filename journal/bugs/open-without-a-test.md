@@ -6,7 +6,6 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
-- **[Rescued copies fill a lander](seeds-that-still-fail.md#rescued-copies-fill-a-lander).** Only a swarm seed shows it. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
@@ -25,9 +24,8 @@ These are costs and gaps in the checks:
 - With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. About half is [the exchange of state](../decisions/bystanders.md#the-floor-and-what-is-left).
 - `tests/bugs/full-disk-cuts-accepted-output` once ended with an error of its own under load, and then passed. That was not traced.
-- Swarm seed 2301781005 was stopped after about ten CPU-minutes of a debug build, before its budget of events was spent. In its first four hours one lander takes 20,000 events and effects an hour. The rest was not traced.
 
-[Swarm seed 3002730079](seeds-that-still-fail.md) was not traced, and has no test either.
+[Swarm seed 3002730079](seeds-that-still-fail.md) passes by now, which may be only a shift. Its failure was not traced, and has no test.
 
 Three measurements stood here, which are missed targets rather than bugs: [the slowest seeds](the-slowest-seeds.md), and the runs of
 [`orbiter-only` at 200 times the speed](../runs/targets-of-0.5.0.md#on-real-processes) and of [`nights-off`](../runs/targets-of-0.5.0.md#the-main-job).

@@ -106,7 +106,10 @@ The surplus is a fault of the product. Each node with a marked pack rescues it, 
 
 **Likely fix.** Let a held name hold only one of the packs whose items have the same `born`. That deletes copies, so it needs a rule by which all nodes choose the same pack.
 
-**Test.** None. The seed shifts too easily to be one, and the case has yet to be staged.
+It must also keep a node that has only the losing pack from rescuing that again when its mark arrives. No such rule was built.
+
+**Test.** `known_issue_data_that_two_nodes_rescue_is_stored_once_on_each` is expected to fail. A rover and a lander each pin a frame and then hear of its mark, and both landers end with two packs of it.
+Shortly before 8917a2ab the seed failed for `raw/0/2/3/1`, which two nodes rescued within eleven seconds of each other.
 
 ## Seeds that fail at d41eeb1d or later
 

@@ -1,6 +1,6 @@
 # What the slowest swarm seeds spend their time on
 
-The median seed takes a second, and some take minutes. Four were traced or profiled, in case they were livelocks.
+The median seed takes a second, and some take minutes. Five were traced or profiled, in case they were livelocks.
 
 | Seed | What it does |
 | --- | --- |
@@ -8,6 +8,7 @@ The median seed takes a second, and some take minutes. Four were traced or profi
 | 3002000139 | It has 4,009 crashes. Early on, a fifth of the time goes to starts, which replay their notices and spooled pieces, and a fifth to letters. After 38 hours a quarter goes to `send_clocks`, and the process takes 2 GB. Virtual time keeps moving |
 | 3001100386 | Its first five hours have 71,000 letters, and 106,000 pieces that starts read from their spools |
 | 2300000049 | No part stands out: statuses take 13%, stowing 11% and the checks of invariants 11% |
+| 2301781005 | It is a dispute over many tasks. In five hours one lander stores 2,796 packs, and the task that was traced has 11 runs. Later the checks of invariants take 44%, since they go through every pack, and the weighing of what to send takes 23%. Those five hours show no loop. It was stopped without a verdict after 555 CPU seconds of a release build, within its budget of events |
 
 ## The statuses
 
