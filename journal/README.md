@@ -639,6 +639,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [delivered-result-deleted-unread](bugs/delivered-result-deleted-unread.md)
 - [dev-stdout-program-waits-for-helper](bugs/dev-stdout-program-waits-for-helper.md)
 - [dev-stdout-word-runs-old-program](bugs/dev-stdout-word-runs-old-program.md)
+- [Doubts about released results went by the deadline alone](bugs/doubts-about-released-results.md)
 - [Download saved an empty result's marker](bugs/console-downloads-empty-marker.md)
 - [earlier-signed-file-wins](bugs/earlier-signed-file-wins.md)
 - [earlier-standing-order-wins](bugs/earlier-standing-order-wins.md)
@@ -952,6 +953,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [unpinned-names-use-up-pins](bugs/unpinned-names-use-up-pins.md)
 - [unpins-jam-thin-link-for-good](bugs/unpins-jam-thin-link-for-good.md)
 - [unsigned-file-splits-plan](bugs/unsigned-file-splits-plan.md)
+- [Unsure checks got a sound node blamed](bugs/unsure-checks-blame-a-sound-node.md)
 - [unwritten-listing-exits-0](bugs/unwritten-listing-exits-0.md)
 - [upgrade-after-hand-edit-locks-init, and init-compares-with-retired-nodes-file](bugs/upgrade-after-hand-edit-locks-init.md)
 - [upgrade-forgets-outdated-program](bugs/upgrade-forgets-outdated-program.md)
