@@ -67,6 +67,9 @@ But `status` said "All data at rest has a third copy" when that was false:
 Swarm seed 3002000003 left a pack on a lander and a relay that met no other lander. The lander now asks another to keep it if the relay is off the way to an archive, and does not stow it before.
 Counting the relay as the other keeper would have made a third copy, but left a token on a node that only carries.
 
+A later tester, also a model, found third copies 14 to 17 hours late where the other keeper was an archive that has only letters. A keeper waited for that archive's word,
+and letters do not vouch. It now waits only for stations with which it can have a session. `a_third_copy_does_not_wait_for_the_word_of_an_archive_that_has_only_letters` failed before.
+
 ## What is left
 
 - Letters and relays carry neither third copies nor word of them. Two archives that meet no lander directly count all that they keep as bare, though a lander may still have it.

@@ -1,11 +1,11 @@
-//! An archive that is too small for all that would drain to it.
+//! An archive that has only letters, and may be too small for all that would drain to it.
 
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
-use super::{DAY, LIGHT_TIME, Sky, ends, has};
+use super::{DAY, EARTH, LIGHT_TIME, Sky, ends, has};
 use crate::{MB, Outcome, audited};
 
 fn with_small_archive(script: Script, sky: Sky) -> Script {
@@ -110,6 +110,29 @@ fn data_that_has_lost_a_copy_may_take_the_other_half() -> Outcome {
     world.command(mars, Command::Retire(lost))?;
     world.run_for(DAY)?;
     assert!(drained(&world, ITEMS) > 35, "{}", drained(&world, ITEMS));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_third_copy_does_not_wait_for_the_word_of_an_archive_that_has_only_letters() -> Outcome {
+    let sky = Sky::default().both(0, 30 * DAY);
+    let script = Script::new().landers(3).nodes("archive", 1, EARTH);
+    let mut world = script.file("contacts.csv", &sky.file()).start();
+    let (landers, [first, archive]) =
+        (world.ids(["lander-1", "lander-2", "lander-3"]), ends(&world));
+    let holders = |world: &Simulation| {
+        let packs = world.audit().packs_of("raw/1");
+        packs.iter().map(|&it| world.audit().holders(it).len()).max().unwrap_or(0)
+    };
+    world.connect_all(&landers, 20_000_000);
+    world.run_for(HOUR)?;
+    world.cut_all(&landers);
+    world.put_now(first, "raw/1", MB)?;
+    world.run_for(4 * HOUR)?;
+    assert!(holders(&world) == 2 && has(&world, archive, "raw/1"));
+    world.connect_all(&landers, 20_000_000);
+    assert!(world.wait_for(2 * HOUR, |world| holders(world) == 3)?);
     audited(world);
     Ok(())
 }

@@ -219,6 +219,13 @@ impl Thirds {
         nodes.filter(|&it| cx.fleet.is_station(it) && !cx.suspects.is_suspect(it)).collect()
     }
 
+    /// Those around this node whose word it can wait for. Letters do not vouch.
+    fn speakers(&self, cx: &Context, writes_letters: impl Fn(&NodeId) -> bool) -> BTreeSet<NodeId> {
+        let mut around = self.stations_around(cx, cx.me);
+        around.retain(|it| self.neighbours.contains_key(it) || !writes_letters(it));
+        around
+    }
+
     /// Those that could take third copies of what rests here and on the `other` keeper.
     fn takers_beside(&self, cx: &Context, other: NodeId) -> Result<Vec<NodeId>, Hindrance> {
         let mut takers = &self.stations_around(cx, cx.me) | &self.stations_around(cx, other);
@@ -277,16 +284,15 @@ impl Thirds {
 
     /// A former keeper still has the pack, and says so only at its next review. Nor does a start know
     /// of any copy until it is told.
-    fn settle_doubts(&mut self, cx: &Context) {
+    fn settle_doubts(&mut self, cx: &Context, speakers: &BTreeSet<NodeId>) {
         let (doubtful, since) = &self.doubtful;
         let matters = |node| self.takers.iter().any(|it| it.0 == node || it.1.contains(node));
         let has_spoken =
             |node| self.neighbours.get(node).is_some_and(|it| it.heard_at > since + LONGEST_REST);
-        let around = self.stations_around(cx, cx.me);
         let mut surely_bare = self.surely_bare.within(&self.bare);
         let doubtful = doubtful.within(&self.bare);
         self.doubtful =
-            if doubtful.is_empty() || around.iter().all(|it| !matters(it) || has_spoken(it)) {
+            if doubtful.is_empty() || speakers.iter().all(|it| !matters(it) || has_spoken(it)) {
                 surely_bare = surely_bare.with(&doubtful);
                 (self.bare.without(&surely_bare), cx.now)
             } else {
@@ -295,15 +301,15 @@ impl Thirds {
         self.surely_bare = surely_bare;
     }
 
-    fn age(&mut self, cx: &Context) {
+    fn age(&mut self, cx: &Context, speakers: &BTreeSet<NodeId>) {
         (self.aged, self.late) = (self.aged.within(&self.bare), self.late.within(&self.bare));
         let patience = cx.fleet.silence / PATIENCE_SHARE;
         if self.next_ageing <= cx.now {
             self.late = std::mem::replace(&mut self.aged, self.bare.clone());
             self.next_ageing = cx.now + patience;
         }
-        self.is_informed |= patience <= cx.now
-            || self.stations_around(cx, cx.me).iter().all(|it| self.neighbours.contains_key(it));
+        self.is_informed |=
+            patience <= cx.now || speakers.iter().all(|it| self.neighbours.contains_key(it));
         let is_late = Some(Hindrance::Links).filter(|_| !self.late.is_empty());
         self.hindrance = self.hindrance.max(is_late).filter(|_| self.is_informed);
     }
@@ -357,8 +363,9 @@ impl StorageMut<'_> {
         }
         let earlier = thirds.hindrance;
         let (counted, vouched) = thirds.survey(cx);
-        thirds.settle_doubts(cx);
-        thirds.age(cx);
+        let speakers = thirds.speakers(cx, |it| self.neighbours.correspondents.contains_key(it));
+        thirds.settle_doubts(cx, &speakers);
+        thirds.age(cx, &speakers);
 
         let (added, gone) = (vouched.without(&thirds.vouched), thirds.vouched.without(&vouched));
         thirds.vouched = vouched;
