@@ -79,7 +79,7 @@ impl StorageMut<'_> {
         kept.sort_unstable();
         let count: usize = kept.iter().map(|&(.., items)| items).sum();
         let room = limits.crowd_items.saturating_sub(limits.awake_items);
-        // Each item costs the commit a page of the index, so it is kept short.
+        // The commit has to index each item, so it is kept short.
         let (goal, mut chosen) = (count.saturating_sub(room).min(2 * limits.turn_items), 0);
         for (.., pack, items) in kept {
             if chosen < goal
