@@ -1,6 +1,6 @@
 # Unsure checks got a sound node blamed
 
-**Fixed.** A model found it in swarm seeds 2345020031 and 3045020038, two of some 300 that had a kind whose bytes vary.
+**Fixed.** A model found it in swarm seeds 2345020031 and 3045020038, two of [512 that were begun](../runs/seeds-before-the-last-fixes.md) with a kind whose bytes vary.
 
 A check by an unsure run that differed was thrown away, since the run may have been cut. One that agreed was counted.
 So a node whose runs are all unsure showed a clean record for a kind that varies, and served as the control for a like node that counted both.
