@@ -186,6 +186,7 @@ These are measurements and checks, with their methods.
 - [Every script, after the work on the known losses](runs/every-script-after-the-known-losses.md)
 - [Flying the year](runs/flying-the-year.md)
 - [Leads that were ruled out](runs/leads-ruled-out.md)
+- [New seeds before the last fixes of the checks](runs/seeds-before-the-last-fixes.md)
 - [Old against new](runs/old-against-new.md)
 - [Past runs at scale](runs/past-runs-at-scale.md)
 - [Past runs for speed](runs/past-runs-for-speed.md)
