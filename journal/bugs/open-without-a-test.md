@@ -16,7 +16,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 
 These are costs and gaps in the checks:
 
-- [A rover that stows](../runs/costs-at-real-size.md) pays five times the processor time of 0.6.0 for its puts, and drains more slowly. A fleet also takes longer to fill with 2 million datasets. Neither was profiled.
+- [A rover that stows](../decisions/what-stowing-costs.md#what-stands-in-the-way) pays 1.8 times the processor time of 0.6.0 for its puts, and takes 141 to 152 MB while it drains, against a goal of 128.
 - An inquiry into a node can cost a small fleet 20 to 45% of its slot time.
 - No test shows that the random swarm catches a double vote. A written case does.
 - The swarm plays the core, and so exercises nothing that only the daemon or the store does: kept inputs, the hash of a program after each run, spare stores, and the opening of a device's files.

@@ -52,9 +52,9 @@ So each rank can add up to 20,000 for a while. A pack that loses a keeper after 
 
 ## The price
 
-- With a large backlog, a tiny put takes five times the processor time, and a drain over loopback 1.8 times as long.
+- With a large backlog, a tiny put takes 1.8 times the processor time. The figures above are from before [that was profiled](what-stowing-costs.md).
 - Stowed packs leave at no more than 1,000 items a second. A link that is faster fills up with less urgent ones that are in memory.
-- Each stowed item costs [a page of the index](an-index-that-checks-itself.md#what-stands-in-the-way): 5.7 kB were written for each of the first 1.3 million. That is over a quarter of a spectrum, and deleting it costs as much again.
+- A stowed item costs 1.6 kB of writes among 2.9 million, against 0.4 kB. While each took a page of the index, that was 5.7 kB for each of the first 1.3 million.
 - A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.
 - Results, pinned copies and the packs under a prefix that is being sealed are not bounded by this.
 

@@ -60,5 +60,5 @@ If not, the start recounts. It also does on a database of up to 16 MiB, where th
   The gauge's packs share files, so it does not show this. A lander with 220,000 files would need 0.7 CPU s more, and an archive that releases nothing over a minute after 669 sols.
 - **The core still weighs each stowed pack at a start.** That is most of what the two sizes differ by: 0.04 s, or 0.4 µs a pack. Going by runs of equal tokens would level it.
 - A start still reads the book's pages and the filed volumes.
-- **The tree by hash costs a page for each item,** in the log and again in the database, as the old index did. A lander wrote 6.2 kB for each item that it took in and stowed at 2 million, and before 9.2 kB at 3 million. Those are not the same stores.
-  Holding 250,000 new keys in memory and writing them in order should cut that 25 times for stowing, but not for deleting. That was worked out and not built.
+- **The tree by hash cost a page for each item,** in the log and again in the database, as the old index did. A lander wrote 6.2 kB for each item that it took in and stowed at 2 million, and before 9.2 kB at 3 million. Those are not the same stores.
+  Holding 250,000 new keys in memory and writing them in order should cut that 25 times for stowing, but not for deleting. That was worked out and not built. [A trie](what-stowing-costs.md) has since replaced that tree.

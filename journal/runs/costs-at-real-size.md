@@ -33,7 +33,7 @@ three runs each in turn, on a machine of 32 cores that ran nothing else. It is a
 | An item of 100 kB each second, CPU ms: the rover | 5.8; 6.2; 5.8 | 6.2; 6.3; 6.5 |
 | The same: a lander | 4.8; 5.2; 4.8 | 5.2; 5.3; 5.0 |
 
-None of these was profiled. The rover's first five rows are probably [the price of stowing](../decisions/a-rover-stows.md#the-price): a put takes 50 µs in place of 10. The ranges of the last two rows overlap.
+The puts, the drain and the fill were [profiled and cut](../decisions/what-stowing-costs.md) afterwards. The other rows were not. The ranges of the last two overlap.
 
 ## Full stores
 
