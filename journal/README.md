@@ -152,6 +152,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [What a slot is worth to the rest of the fleet](decisions/scarcity.md)
 - [What a small item wears](decisions/what-a-small-item-wears.md)
 - [What can be had again makes way for a frame](decisions/results-make-way-for-frames.md)
+- [What stowing costs the processor](decisions/what-stowing-costs.md)
 - [What the API answers, and what it declines to](decisions/api-answers.md)
 - [What the outlook could know, and did not say](decisions/outlook-hindrances.md)
 - [What the protocol costs, and how close that is to the floor](decisions/protocol-cost.md)
