@@ -38,12 +38,16 @@ impl BlameCheck {
     }
 
     pub fn call_varying(&mut self, kind: String, findings: &mut Findings) {
-        let has_like = |(node, processor)| {
-            let mut others = self.processors.iter().filter(|it| !self.retired.contains(it.0));
-            others.any(|(other, theirs)| other != node && theirs == processor)
+        let likes = |node| {
+            let own = self.processors.get(node);
+            let others = self.processors.iter().filter(|it| !self.retired.contains(it.0));
+            others.filter(|&(other, theirs)| other != node && Some(theirs) == own).count()
         };
-        // No check tells a kind that varies from two faults, or from one if a node has no like.
-        let may_seem_to = self.spoilt.len() > usize::from(self.processors.iter().all(has_like));
+        // No check tells a kind that varies from a fault of a node that has no like, or from two
+        // faults that are a quarter of like nodes.
+        let faults = self.spoilt.len();
+        let may_seem_to =
+            self.spoilt.iter().map(likes).any(|it| it == 0 || faults >= 2.max((it + 1) / 4));
         if self.steady.contains(kind.split('@').next().unwrap_or_default()) && !may_seem_to {
             findings.broke(Promise::RightAnswer, |_| {
                 format!("found that {kind} varies, which is steady")
