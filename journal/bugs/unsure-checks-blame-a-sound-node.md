@@ -20,3 +20,7 @@ If it is found faulty, only an operator can trust it again.
 **Left.** A difference is still dropped if its second run is unsure and differs too. That takes a node on which only some runs are unsure.
 
 **Test.** `a_kind_that_varies_gets_no_node_blamed_beside_nodes_whose_runs_are_unsure` failed before.
+
+**The first fix went too far.** It stopped an unsure node from picking any check. A second reader, a model, saw that such a node's runs are sure if the kind checks
+its writes, so that a stuck bit in such a kind was no longer found. Now it leaves out only the other kinds. `also_by_unsure_ones_if_the_kind_checks_its_writes` failed
+before. The same reader had the audit's excuse for "this kind varies" cut down to the documented limit: a faulty node without a like, or two faults that are a quarter of like nodes.

@@ -56,6 +56,11 @@ impl UnsureNodes {
 impl Block {
     /// Whether a run on an unsure node costs a second, which the task would not otherwise have.
     pub fn repeats_if_unsure(&self, fleet: &Fleet) -> bool {
-        !self.verify && !fleet.kinds.get(self.kind_in(fleet)).is_none_or(Kind::checks_itself)
+        !self.verify && !self.checks_itself(fleet)
+    }
+
+    /// Whether its runs are sure on any node.
+    pub fn checks_itself(&self, fleet: &Fleet) -> bool {
+        fleet.kinds.get(self.kind_in(fleet)).is_none_or(Kind::checks_itself)
     }
 }

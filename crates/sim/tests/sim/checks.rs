@@ -125,10 +125,19 @@ fn every_output_of_a_process_is_checked() -> Outcome {
 
 #[test]
 fn a_stuck_bit_is_found_by_other_nodes() -> Outcome {
+    a_stuck_bit_is_found(script())
+}
+
+#[test]
+fn also_by_unsure_ones_if_the_kind_checks_its_writes() -> Outcome {
+    a_stuck_bit_is_found(script().with("unsure = ['rover-{1..4}', 'lander-1']"))
+}
+
+fn a_stuck_bit_is_found(script: Script) -> Outcome {
     // So many that several of its results are drawn, whichever it makes.
     let keys = "output_size = '1 kB'\nnear = 'rover-1'\nnodes = ['rover-1', 'lander-1']";
     let plan = tasks("own", 8000, keys).replace("'1m'", "'5s'") + &tasks("t", 600, ONE_OUTPUT);
-    let mut world = linked(script().submit("lander-1", &plan), Options::default());
+    let mut world = linked(script.submit("lander-1", &plan), Options::default());
     world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
     await_verdict(&mut world, 2 * SOL)?;
     world.run_until(3 * SOL)?;

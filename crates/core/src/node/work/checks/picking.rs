@@ -99,9 +99,7 @@ impl WorkMut<'_> {
         let inquires = has_wants
             && under_way.all(|it| it.purpose == Purpose::Routine)
             && self.cx.is_due(checks.picking.in_vain_until);
-        // An unsure run counts for nothing, so its questions would never be settled.
-        if self.cx.is_unsure
-            || !inquires && checks.picking.owed.is_empty()
+        if !inquires && checks.picking.owed.is_empty()
             || !self.cx.is_due(checks.picking.rests_until)
         {
             return;
@@ -199,7 +197,9 @@ impl WorkMut<'_> {
         lots.sort_unstable();
         let is_of_kind = |&(task, _): &(TaskId, RunId)| {
             self.plans.get(&task.plan).map(|it| it.plan.block(task.index)).is_some_and(|block| {
-                kind.map_or_else(|| !checks.varies(block), |kind| kind == kind_of(block))
+                // An unsure run counts for nothing, so its question would never be settled.
+                (!self.cx.is_unsure || block.checks_itself(&self.cx.fleet))
+                    && kind.map_or_else(|| !checks.varies(block), |kind| kind == kind_of(block))
             })
         };
         let drawn = lots.into_iter().map(|(.., task, run)| (task, run)).filter(is_of_kind);
