@@ -197,6 +197,7 @@ These are measurements and checks, with their methods.
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
 - [The main job after the fixes of the known losses](runs/the-main-job-after-the-known-losses.md)
 - [The main job of 0.6.0 on real processes](runs/real-processes-of-0.6.0.md)
+- [The record and an upgrade, on the code of 0.7.0](runs/record-of-0.7.0.md)
 - [The record, repeated on the fixes of 0.6.0](runs/record-of-0.6.0.md)
 - [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
 - [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
@@ -276,6 +277,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A bundle's parts go to nodes that have the bundle](bugs/bundle-parts-drain.md)
 - [A bystander's old fleet file let one node outvote its whole run](bugs/old-fleet-file-lets-one-node-outvote.md)
 - [A cancel for the losing id of a file missed the winner's revision](bugs/rivals-cancel-misses-revised-task.md)
+- [A cancel is lost while a revision is on its way (open)](bugs/cancel-lost-behind-revision.md)
 - [A cancel missed the successor of an accepted task](bugs/cancel-misses-rerun-of-accepted.md)
 - [A cancel that crossed a revision was lost](bugs/cancel-lost-to-upstream-revision.md)
 - [A checkpoint could keep what a rotted program had made](bugs/checkpoint-keeps-rot.md)
