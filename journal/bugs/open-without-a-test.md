@@ -12,6 +12,8 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
 - **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit, or two stuck rovers with one accuser, gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
+- **A sure node that wavers is never blamed** if all others with its processor are unsure, since [it then has no controls](../decisions/checks.md#limits). That is by reading.
+- **[A small bias toward blaming](unsure-checks-blame-a-sound-node.md) remains** where only some of a node's runs are unsure. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 
 These are costs and gaps in the checks:

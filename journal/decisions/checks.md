@@ -84,7 +84,8 @@ Shuffling stays because Fisher's test assumes it. No test fails without it.
 - Nobody stores a lone lander's results with their inputs, so its stuck bit gives only the warning. So do two stuck rovers with one accuser.
 - A kind that varies on one rover's data gets that rover blamed until another node runs those tasks. If each host has its own bytes there, it looks
   like a stuck bit, and 994 right results were flagged. A third node could tell, but none is asked.
-- A node with a processor of its own is not blamed for wavering, since a program may vary only there.
+- A node with a processor of its own is not blamed for wavering, since a program may vary only there. Nor is a sure node whose likes are all unsure:
+  they supply no controls, unless the kind checks its writes.
 - Faults on a quarter of like nodes, and at least two, look like a varying kind.
 - One difference costs each node up to some hundred checks, which was 20 to 45% of slot time in five-node fleets with 4,400 to 6,000 tasks.
 - A varying kind cannot be checked, so a faulty node's results of it are all flagged.
