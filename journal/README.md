@@ -53,6 +53,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Checking the promises from outside](decisions/history-check.md)
 - [Choosing a plan's witnesses](decisions/choosing-witnesses.md)
 - [CI runs side by side](decisions/ci-side-by-side.md)
+- [CI runs the scripts that nothing else guards](decisions/which-scripts-ci-runs.md)
 - [Collapsing old state](decisions/collapse.md)
 - [Compiling a bundle's Python](decisions/compiling-bundles.md)
 - [Confirming an unsure run](decisions/confirming-unsure-runs.md)
@@ -140,6 +141,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The status of a revised plan](decisions/status-of-a-revised-plan.md)
 - [The swarm draws every command, and judges deletions from its own record](decisions/swarm-sees-deletions.md)
 - [Three carriers, and the emulator's datagrams](decisions/letters-carriers.md)
+- [Three redesigns that are not built](decisions/redesigns-not-built.md)
 - [Tiny tasks](decisions/tiny-tasks.md)
 - [Transport, discovery and link rates](decisions/transport.md)
 - [Urgent work beside bulk](decisions/urgent-work.md)
