@@ -1,0 +1,35 @@
+# Timed against 0.6.0
+
+These are release builds of ca5e3d19, of be076b66 (0.6.0) and of 635fc45 (`first-e2e`). Each comparison had a machine that ran nothing else, a virtual one with 32 AMD EPYC cores.
+Old and new took turns, old first, three times each with no warm-up. Every run is here, in order, parted by semicolons. *Host wait* is how long a run's cores waited for the host's, added up.
+
+## The main job, simulated
+
+This is `corvid gen s --sols 1 --seed 8461`, then `corvid sim s/scenario.toml` under `/usr/bin/time`. The seed was not used before. The sol has 200,010 tasks, of which 20,305 have no path in time.
+be076b66 and ca5e3d19 wrote the same files, and both simulate on several threads. 635fc45 has one thread and no `gen`, so in that comparison both read ca5e3d19's files less the keys `basin` and `team`, [as before](old-against-new.md).
+
+| | be076b66 | ca5e3d19 | 635fc45 | ca5e3d19, in turn with 635fc45 |
+| --- | --- | --- | --- | --- |
+| Wall time, s | 31.2; 30.1; 30.3 | 34.8; 36.1; 34.2 | 106.9; 89.7; 95.9 | 38.8; 34.6; 58.2 |
+| CPU, s | 88.4; 84.1; 86.3 | 93.7; 96.8; 91.7 | 106.8; 89.7; 95.9 | 105.1; 93.0; 145.8 |
+| Peak memory, MiB | 1,049; 1,025; 1,048 | 1,124; 1,133; 1,125 | 747; 747; 747 | 1,145; 1,135; 1,130 |
+| Host wait, s | 0.03; 0.03; 0.03 | 0.04; 0.04; 0.02 | 0.01; 0.00; 0.09 | 0.07; 0.02; **34.91** |
+
+A build gave the same counts in each run, with those keys or without, and every audit was clean.
+
+| | 635fc45 | be076b66 | ca5e3d19 |
+| --- | --: | --: | --: |
+| On time | 177,020 | 179,281 | 179,327 |
+| Of what the contacts allow | 98.5% | 99.8% | 99.8% |
+| Accepted by the end | 191,615 | 189,953 | 189,940 |
+| Deliveries on time, of 12,000 | 10,928 | 10,803 | 10,799 |
+| Median wait, s | 17,919 | 16,537 | 17,127 |
+| Repeated slot time | 1.98% | 0.69% | 1.35% |
+| Payload, GB | 2,206 | 1,891 | 2,317 |
+| Metadata, MB | 490 | 206 | 223 |
+
+**Against 0.6.0 the job costs more, for 46 more tasks on time.** By the medians the simulator takes 15% more wall time, 9% more CPU and 7% more memory, all outside the old build's range.
+The fleet sends 23% more payload and repeats twice as much work. That is one seed, and the cause was not traced.
+
+Against `first-e2e` it has 2,307 more tasks on time and ends 2.5 times as soon, by its threads: it takes no less CPU, and 52% more memory. It has fewer tasks accepted by the end, and fewer deliveries on time.
+The host disturbed the last run.
