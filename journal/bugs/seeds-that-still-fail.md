@@ -171,3 +171,88 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 - **3002751096.** Seen: most witnesses restart every two to three hours, and are several hops of 24 minutes apart. The term's number passes 160.
 - **2000750200.** Seen: all the task's runs are recorded as failed or lost, each under another start, on three rovers. Three witnesses have voted to give it up. Its runs were not traced one by one.
 - **3000750069.** Seen: the witnesses stand in a row that a letter crosses in 96 minutes, so a term takes 2.7 hours to open. Two open in the calm, each with more members, and a third is under way as it ends. The calm does not allow for the fleet's width.
+
+## Copies that lack or stay at ca5e3d19
+
+**Open.** A model traced these with the code frozen, so no fix was tried. No check was changed, and no seed lost data.
+
+| Cause | Seed | Looked at | At 8917a2ab |
+| --- | --- | --- | --- |
+| [A repair onto rovers pauses](#a-repair-onto-rovers-pauses) | 2345060043 | Traced | Fails, for another pack |
+| [An archive and a relay keep a pack for good](#an-archive-and-a-relay-keep-a-pack-for-good) | 3035060313 | Traced | Fails alike |
+| The same | 3045060016 | Its pack's tokens and its links match | Fails, for another pack |
+| The same | 3045060013 | Its pack's tokens and its links match | Passes, which may be only a shift |
+| [Rescued data stays beside a full relay](#rescued-data-stays-beside-a-full-relay) | 3035060262 | Traced | Fails alike |
+
+### A repair onto rovers pauses
+
+Seed 2345060043 says that a pack "lacks its second copy after two losses". It has the swarm's tiny limits, and a `silence` of three hours. **Seen** on lander-1, which is left with seven rovers:
+
+| Second | Event |
+| --- | --- |
+| 50,068 | Lander-2 and the archive are destroyed. They were the pack's keepers, and lander-1 has its third copy |
+| 52,184 to 52,784 | Lander-1 takes new tokens for 761 packs |
+| To 61,184 | It takes up to three more every 20 to 40 minutes |
+| From 61,184 | The lost nodes are silent. It takes up to three every 62 seconds, in the order of their ids, and none twice |
+| 82,468 | The check's nine hours end. Of the lander's 2,195 packs, 557 have had no turn |
+
+**Read.** A repair wakes stowed packs a lot at a time, and `make_way` lets one go at once only if it is at rest. A pack that a rover now keeps is not, so each lot waits out its patience though it has been repaired.
+That is 20 minutes while its keepers are only overdue, and one minute once they are silent or retired. A real lot has 1,000 packs or 20,000 items.
+
+A user sees a slow repair over idle links, and a further loss in that time destroys what still waits. `status` counts those packs as having no third copy.
+
+**Likely fix.** End a pack's turn once it is secure again. It must then stay out of the line until a lander or archive comes, or the line would spin.
+
+**Test.** `known_issue_the_last_lander_repairs_onto_rovers_as_fast_before_a_retirement_as_after` has the real limits. Its 3,500 packs of 1 kB take 63 minutes from the first copy, or 4 if the lost landers are retired.
+With one loss of two landers, and one rover, they took 73 and 4.
+
+Lander-1 also answers 100,000 `Entrust` messages in the seed's last six hours, nearly all with `NotNow`. That was not traced.
+
+### Two lost landers pass for a cut
+
+No seed showed this. A first draft of the test above did, in which the rovers met only the lander that was left.
+
+**Seen.** For the whole `silence` of 48 hours, nothing is repaired. That lander counts no bytes without a third copy and no unsettled packs, though it has the only copy of all 3,500.
+The repair then takes 4 minutes. If the lost landers are retired, it begins at once and the counts are right.
+
+**Read.** A node is missed only while most of its circle is heard from, and here two of the three are lost. So neither becomes overdue, and their copies count, as [the promise](../../docs/promises.md#two-losses-at-once) says.
+`status` then prints "All data at rest has a third copy", which is wrong. A third loss in those two days destroys saved data. The node does count the packs as having a keeper that is out of contact.
+
+**Likely fix.** The wait is right for a cut, which looks the same. But `status` could list a keeper of which there is no fresh news among those that it does not count.
+
+**Test.** `known_issue_two_lost_landers_are_missed_though_only_the_third_met_them`.
+
+### An archive and a relay keep a pack for good
+
+These seeds say that a pack "lacks a third copy". **Seen** in 3035060313: a dataset is put on the archive at 19,867 s, and relay-1 takes the second copy. From 20,467 s the relay meets only a rover.
+The archive meets lander-2 for 19 hours, and sends it nothing of that pack.
+
+In 3045060013 and 3045060016, a rover's pack gets tokens on the archive and on a relay that meets only a rover. No traced node takes a later token, and no lander stores it.
+
+**Read.** Only what rests on two landers or archives gets a third copy, so a lander must first take the relay's place. `duty` has the relay ask a lander that it meets, and has a lander that keeps the pack ask its equal.
+No rule has an archive ask a lander, or a relay ask a rover. Letters play no part: the test has none, and 8917a2ab is older than the change to third copies in a416dabc.
+
+The data is saved, and outlives one loss. Losing both the archive and the relay can destroy it. `status` counts it as "not on two landers or archives".
+
+**Likely fix.** Widen the rule for "a relay that is off the way to an archive" to an archive that meets a lander. It must not send data back from Earth while the relay still meets a lander.
+
+**Test.** `known_issue_what_an_archive_and_a_relay_keep_comes_to_rest` waits seven sols. One contact of the relay with a lander then mends it.
+
+### Rescued data stays beside a full relay
+
+Seed 3035060262 says that `raw/0/1/note-2/1` "was deleted on release, and is on rover-1". Its fleet has four rovers and two relays, and it fails as [3002750095](#seeds-that-failed-at-0f3dc7a0-or-be076b66) did. **Seen:**
+
+| Second | Event |
+| --- | --- |
+| 40,951 to 54,777 | Rover-1 and the relays take ever higher tokens for the released pack, up to rover-1's 97. Why was not traced |
+| 54,960 | Relay-1, which is 24 minutes from rover-1, deletes its copy |
+| 56,405 | Five seconds after the letter that relay-1 wrote then, rover-1 moves the dataset to a new pack. Rover-4 does the same |
+| 57,845 | Relay-1 stores rover-1's new pack |
+| To the end | Relay-2 holds 243 of its 400 MB, offers no room but for repairs, and never stores it |
+
+**Read.** The mark's tokens do not outrank the rover's, so promise 2 forbids it to delete, and it rescues the data. The new pack can go only once both relays keep it.
+A user sees released data take room on rovers. Nothing is lost, and no answer is wrong.
+
+**Likely fix.** Let a relay lend its room for repairs to released data, which it would delete after two sweeps.
+
+**Test.** `known_issue_released_data_that_a_rover_rescues_goes_though_one_relay_is_full`. A wipe gives its rover the higher token. With a frame small enough to fit on both relays, the new pack went within a minute.

@@ -3,6 +3,7 @@
 use corvid_core::figures::ThirdsHindrance;
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
@@ -447,4 +448,86 @@ fn fourth_copies_make_way_for_third_ones() -> Outcome {
     assert!(with(&world, 2) == 0 && world.payload_bytes() == payload);
     audited(world);
     Ok(())
+}
+
+/// As in seed 3035060313. The relay then meets only a rover, which meets a lander.
+#[test]
+#[should_panic(expected = "no lander gets it")]
+fn known_issue_what_an_archive_and_a_relay_keep_comes_to_rest() {
+    let script = landers(2).nodes("archive", 1, "storage = '1 PB'");
+    let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
+    let [rover, relay] = world.ids(["rover-1", "relay-1"]);
+    let all @ [first, _, archive] = world.ids(["lander-1", "lander-2", "archive-1"]);
+    world.connect(archive, relay, FAST);
+    world.put_now(archive, "raw", MB).unwrap();
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw")).unwrap());
+    world.cut(archive, relay);
+    world.connect_all(&all, FAST);
+    world.connect(relay, rover, FAST);
+    world.connect(rover, first, FAST);
+    let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
+    let has_come_to_rest = world.wait_for(7 * SOL, has_three).unwrap();
+    // A planner is told, and one contact mends it.
+    assert_eq!(look(&world, archive).unsettled_packs(), u32::from(!has_come_to_rest));
+    world.connect(relay, first, FAST);
+    assert!(world.wait_for(HOUR, has_three).unwrap());
+    assert!(has_come_to_rest, "no lander gets it");
+}
+
+/// As in seed 2345060043, but with the real limits.
+#[test]
+#[should_panic(expected = "the repair pauses")]
+fn known_issue_the_last_lander_repairs_onto_rovers_as_fast_before_a_retirement_as_after() {
+    let [before, after] = [false, true].map(|retires| minutes_of_repair(retires).unwrap());
+    assert!(before <= 2 * after, "the repair pauses: it takes {before} minutes, and not {after}");
+}
+
+/// Two of three landers are destroyed. Gives the time from the first new copy to the last.
+fn minutes_of_repair(retires: bool) -> Result<u64, Box<dyn std::error::Error>> {
+    const PACKS: usize = 3_500;
+    let mut world = Script::new().lasting("30d").rovers(4, "64 GB").landers(3).start();
+    let all @ [last, ..] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    let left = world.ids(["rover-1", "rover-2", "rover-3", "rover-4", "lander-1"]);
+    world.connect_all(&all, FAST);
+    for i in 0..PACKS {
+        world.put_now(last, &format!("raw/{i}"), 1_000)?;
+        world.run_for(5 * MINUTE)?;
+    }
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(SOL)?;
+    assert!(world.audit().short_of_copies(&all, 3).is_empty());
+    for &node in &all[1..] {
+        world.inject(node, FaultKind::Destroy);
+        if retires {
+            world.command(last, Command::Retire(node))?;
+        }
+    }
+    let lacking = |world: &Simulation| world.audit().short_of_copies(&left, 2).len();
+    assert_eq!(lacking(&world), PACKS);
+    let (mut minutes, end) = (0, world.now() + 3 * SOL);
+    while lacking(&world) > 0 {
+        assert!(world.now() < end, "the repair never ends");
+        // A planner is told of all that waits.
+        assert!(minutes == 0 || look(&world, last).unsettled_packs() as usize >= lacking(&world));
+        world.run_for(MINUTE)?;
+        minutes += u64::from(lacking(&world) < PACKS);
+    }
+    audited(world);
+    Ok(minutes)
+}
+
+/// The rover meets only the one that is left, so the lost landers were most of each other's neighbours.
+#[test]
+#[should_panic(expected = "one copy passes for three")]
+fn known_issue_two_lost_landers_are_missed_though_only_the_third_met_them() {
+    let mut world = at_rest(landers(3)).unwrap();
+    let [last, second, third] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    for node in [second, third] {
+        world.inject(node, FaultKind::Destroy);
+    }
+    world.run_for(SOL).unwrap();
+    assert!(all_have(&world, "raw", 1));
+    assert!(look(&world, last).shortfalls().away.contains_key(&second));
+    let shown = (told(&world, last), look(&world, last).unsettled_packs());
+    assert_ne!(shown, ((Some(0), None), 0), "one copy passes for three");
 }

@@ -195,3 +195,35 @@ fn known_issue_data_that_two_nodes_rescue_is_stored_once_on_each() {
     assert!(all.iter().all(|&node| count(node) > 0));
     assert_eq!([near, far].map(count), [1, 1], "packs of it");
 }
+
+/// As in seed 3035060262. One relay deletes the frame, and the rover takes a token before it hears of that.
+#[test]
+#[should_panic(expected = "the rover keeps it")]
+fn known_issue_released_data_that_a_rover_rescues_goes_though_one_relay_is_full() {
+    const NAME: &str = "raw/frame";
+    let script = Script::new().rovers(1, "2 GB").nodes("relay", 2, "storage = '400 MB'");
+    let mut world = script.with(&release(1, "raw/").replace("lander-1", "relay-1")).start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "relay-1", "relay-2"]);
+    world.connect_all(&all, FAST);
+    world.put_now(rover, NAME, 40 * MB).unwrap();
+    world.run_until(HOUR).unwrap();
+    assert!(world.wait_for(HOUR, |it| all.iter().any(|&node| !has(it, node, NAME))).unwrap());
+    world.cut_all(&all);
+    let (first, second) = if has(&world, near, NAME) { (far, near) } else { (near, far) };
+    world.inject(second, FaultKind::Wipe { lasting: MINUTE });
+    world.connect(rover, second, FAST);
+    for i in 0..6 {
+        world.put_now(rover, &format!("kept/{i}"), 40 * MB).unwrap();
+    }
+    world.run_for(HOUR).unwrap();
+    world.cut(rover, second);
+    world.connect(rover, first, FAST);
+    world.run_for(HOUR).unwrap();
+    world.connect_all(&all, FAST);
+    world.run_for(7 * SOL).unwrap();
+    assert!(world.audit().was_purged(NAME));
+    assert_eq!(world.audit().packs_of(NAME).len(), 2);
+    let stays = has(&world, rover, NAME);
+    audited(world);
+    assert!(!stays, "the rover keeps it");
+}
