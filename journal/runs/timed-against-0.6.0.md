@@ -33,3 +33,26 @@ The fleet sends 23% more payload and repeats twice as much work. That is one see
 
 Against `first-e2e` it has 2,307 more tasks on time and ends 2.5 times as soon, by its threads: it takes no less CPU, and 52% more memory. It has fewer tasks accepted by the end, and fewer deliveries on time.
 The host disturbed the last run.
+
+## `orbiter-only` on 63 real processes
+
+This is `corvid gen s --sols 1 --seed 8462 --regime orbiter-only`, with `duration` **cut to 42,000 s** of its 1.5 sols, so that six runs fitted the time at hand. The cut holds six of the relay's 18 passes and the loss of a rover.
+Each build simulated it once, and played it with `corvid run --time-scale 200`, with its files on a disk. No task is due by then, so *on time* counts those accepted so far.
+
+| | be076b66 | ca5e3d19 |
+| --- | --- | --- |
+| On time, simulated | 89,110 | 88,483 |
+| On time, real | 88,146; 87,941; 87,715 | 87,690; 87,941; 87,794 |
+| Short of the simulation, in points of the ceiling of 160,709 | 0.60; 0.73; 0.87 | 0.49; 0.34; 0.43 |
+| Audit, with 529 of 1,058 windows of agreement checked and none excused | Clean; **one late agreement**; clean | Clean; clean; clean |
+| Wall time, s | 215; 215; 215 | 215; 216; 216 |
+| CPU of the command and its children, s | 669; 738; 704 | 682; 730; 712 |
+| Largest rover, MB | 58; 58; 58 | 63; 63; 63 |
+| Largest lander, MB | 115; 118; 114 | 129; 129; 128 |
+| Payload, GB | 676; 668; 680 | 728; 722; 726 |
+| Host wait, s | 5.6; 32.9; 4.9 | 3.3; 7.5; 4.9 |
+
+**On this cut ca5e3d19 is within the goal of 2 points of its simulation, but so is 0.6.0.** The real counts do not differ, and the new gap is smaller because the new simulation has 627 fewer tasks.
+The old build's late agreement was with the relay, in the run that the host disturbed most.
+
+So these runs do not show that [the cheaper hub](../decisions/a-hubs-cost.md) cured the [61% against 95%](targets-of-0.5.0.md#on-real-processes). That was 0.5.0 on another seed, for the whole 1.5 sols, on a host shared with other runs. The later passes were not played here.
