@@ -179,10 +179,14 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | Cause | Seed | Looked at | At 8917a2ab |
 | --- | --- | --- | --- |
 | [A repair onto rovers pauses](#a-repair-onto-rovers-pauses) | 2345060043 | Traced | Fails, for another pack |
+| [Two lost landers pass for a cut](#two-lost-landers-pass-for-a-cut) | 2035060510, 2035060205 | Traced | Not run |
+| The same | 3035060179 | Its tokens and their times match | Not run |
 | [An archive and a relay keep a pack for good](#an-archive-and-a-relay-keep-a-pack-for-good) | 3035060313 | Traced | Fails alike |
 | The same | 3045060016 | Its pack's tokens and its links match | Fails, for another pack |
 | The same | 3045060013 | Its pack's tokens and its links match | Passes, which may be only a shift |
 | [Rescued data stays beside a full relay](#rescued-data-stays-beside-a-full-relay) | 3035060262 | Traced | Fails alike |
+| The same, beside full landers | 2535060519 | Traced | Not run |
+| [A relay keeps a pack for an absent archive](#a-relay-keeps-a-pack-for-an-absent-archive) | 3035060011 | Traced | Not run |
 
 ### A repair onto rovers pauses
 
@@ -210,17 +214,29 @@ Lander-1 also answers 100,000 `Entrust` messages in the seed's last six hours, n
 
 ### Two lost landers pass for a cut
 
-No seed showed this. A first draft of the test above did, in which the rovers met only the lander that was left.
+This is the gravest of these faults: saved data stays on one disk for good, and `status` calls it protected.
 
-**Seen.** For the whole `silence` of 48 hours, nothing is repaired. That lander counts no bytes without a third copy and no unsettled packs, though it has the only copy of all 3,500.
-The repair then takes 4 minutes. If the lost landers are retired, it begins at once and the counts are right.
+Three seeds say that a pack "lacks its second copy after two losses". **Seen** in 2035060510, whose `silence` is 12 hours:
 
-**Read.** A node is missed only while most of its circle is heard from, and here two of the three are lost. So neither becomes overdue, and their copies count, as [the promise](../../docs/promises.md#two-losses-at-once) says.
-`status` then prints "All data at rest has a third copy", which is wrong. A third loss in those two days destroys saved data. The node does count the packs as having a keeper that is out of contact.
+| Second | Event |
+| --- | --- |
+| 8,510 | Lander-1 and lander-3 keep the pack. Lander-2 stores it without a token |
+| 12,322 | Both keepers are destroyed |
+| From 55,302 | The `silence` is over, and lander-2 takes new tokens for other packs |
+| 141,850 | It has never taken one for this pack, nor offered it to its two rovers. It reports no bytes without a third copy |
 
-**Likely fix.** The wait is right for a cut, which looks the same. But `status` could list a keeper of which there is no fresh news among those that it does not count.
+In 2035060205 and 3035060179 the survivor also has the pack as cache, and begins its repairs only after the `silence`. It goes round its other packs up to ten times, and takes no token for this one.
 
-**Test.** `known_issue_two_lost_landers_are_missed_though_only_the_third_met_them`.
+**Read.** A node is missed only while most of its circle is heard from. Here most of it is lost or dark, so the two become silent and never overdue.
+Silence calls only on a node that keeps the pack anyway (`calls_on`), since a token would stop a cut-off rover from deleting its cache. So a third copy is never copied, and what the survivor keeps waits for the `silence`.
+
+The counts leave out only overdue keepers, as [the promise](../../docs/promises.md#two-losses-at-once) says. `status` then prints "All data at rest has a third copy", and one more loss destroys saved data.
+The node does count the packs as having a keeper that is out of contact. Retiring the lost nodes starts the repair at once.
+
+**Likely fix.** Let silence call on a lander or archive too, if it covers both keepers. `status` should also list a keeper of which there is no fresh news among those that it does not count.
+
+**Tests.** In `known_issue_a_third_copy_is_copied_once_both_keepers_are_silent`, one copy is left after seven sols, and both counts are zero.
+In `known_issue_two_lost_landers_are_missed_though_only_the_third_met_them` the survivor is a keeper. In a larger such case, the counts were zero for 48 hours, and the repair then took 4 minutes.
 
 ### An archive and a relay keep a pack for good
 
@@ -238,6 +254,18 @@ The data is saved, and outlives one loss. Losing both the archive and the relay 
 
 **Test.** `known_issue_what_an_archive_and_a_relay_keep_comes_to_rest` waits seven sols. One contact of the relay with a lander then mends it.
 
+### A relay keeps a pack for an absent archive
+
+Seed 3035060011 says that a pack "lacks a third copy". **Seen:** lander-3 and the archive keep it, and the archive goes dark at 184,828 s. At 187,640 s relay-2, which had met the archive, takes its place.
+That is still so 35 hours later. Lander-1 has the pack as cache, and lander-2 never gets it, though the three landers meet.
+
+**Read.** A lander asks its equal to relieve a relay only if the relay is further from an archive than it is itself. This one still counts as nearer.
+The data is saved, and `status` counts it as "not on two landers or archives". Losing the lander and the relay can destroy it.
+
+**Likely fix.** Relieve the relay once the archive is silent.
+
+**Test.** `known_issue_what_a_relay_keeps_for_an_absent_archive_gets_a_third_copy` waits seven sols.
+
 ### Rescued data stays beside a full relay
 
 Seed 3035060262 says that `raw/0/1/note-2/1` "was deleted on release, and is on rover-1". Its fleet has four rovers and two relays, and it fails as [3002750095](#seeds-that-failed-at-0f3dc7a0-or-be076b66) did. **Seen:**
@@ -250,7 +278,10 @@ Seed 3035060262 says that `raw/0/1/note-2/1` "was deleted on release, and is on 
 | 57,845 | Relay-1 stores rover-1's new pack |
 | To the end | Relay-2 holds 243 of its 400 MB, offers no room but for repairs, and never stores it |
 
-**Read.** The mark's tokens do not outrank the rover's, so promise 2 forbids it to delete, and it rescues the data. The new pack can go only once both relays keep it.
+Seed 2535060519 has three small landers and no relay. Lander-2 deletes its copy at 118,234 s, just before rover-2 takes a higher token, and the rover moves the frame to a new pack at 118,372 s.
+Lander-3 stores that. The other two end with 7 and 8 MB of room, and the frame has 40.
+
+**Read.** The mark's tokens do not outrank the rover's, so promise 2 forbids it to delete, and it rescues the data. The new pack can go only once two nodes that are not rovers keep it.
 A user sees released data take room on rovers. Nothing is lost, and no answer is wrong.
 
 **Likely fix.** Let a relay lend its room for repairs to released data, which it would delete after two sweeps.

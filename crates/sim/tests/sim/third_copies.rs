@@ -531,3 +531,50 @@ fn known_issue_two_lost_landers_are_missed_though_only_the_third_met_them() {
     let shown = (told(&world, last), look(&world, last).unsettled_packs());
     assert_ne!(shown, ((Some(0), None), 0), "one copy passes for three");
 }
+
+/// As in seed 2035060510. The lost landers pass for a cut, so they are silent and never overdue.
+#[test]
+#[should_panic(expected = "it stays the only copy")]
+fn known_issue_a_third_copy_is_copied_once_both_keepers_are_silent() {
+    let mut world = landers(3).start();
+    let [rover, first, second, last] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    world.connect(first, second, FAST);
+    world.put_now(first, "raw", MB).unwrap();
+    world.run_for(HOUR).unwrap();
+    world.connect_all(&[first, second, last], FAST);
+    world.connect(rover, last, FAST);
+    world.run_for(SOL).unwrap();
+    for node in [first, second] {
+        world.inject(node, FaultKind::Destroy);
+    }
+    assert_eq!(holders(&world, "raw"), [last]);
+    let is_copied = |world: &Simulation| world.disk(rover).has_item("raw");
+    let was_copied = world.wait_for(7 * SOL, is_copied).unwrap();
+    let shown = (told(&world, last), look(&world, last).unsettled_packs());
+    for node in [first, second] {
+        world.command(last, Command::Retire(node)).unwrap();
+    }
+    assert!(world.wait_for(10 * MINUTE, is_copied).unwrap());
+    assert!(was_copied, "it stays the only copy, and a planner is told {shown:?}");
+}
+
+/// As in seed 3035060011. The relay was the way to the archive, which has gone dark.
+#[test]
+#[should_panic(expected = "it waits on the relay")]
+fn known_issue_what_a_relay_keeps_for_an_absent_archive_gets_a_third_copy() {
+    let script = landers(3).nodes("archive", 1, "storage = '1 PB'");
+    let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
+    let [relay, archive] = world.ids(["relay-1", "archive-1"]);
+    let all @ [first, ..] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    world.connect(first, relay, FAST);
+    world.connect(relay, archive, FAST);
+    world.run_for(SOL).unwrap();
+    world.cut(relay, archive);
+    world.put_now(first, "raw", MB).unwrap();
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw")).unwrap());
+    world.connect_all(&all, FAST);
+    let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
+    let has_third = world.wait_for(7 * SOL, has_three).unwrap();
+    assert_eq!(look(&world, first).unsettled_packs(), u32::from(!has_third));
+    assert!(has_third, "it waits on the relay");
+}
