@@ -7,6 +7,7 @@ use corvid_core::ledger::trust::Ruling;
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
 use corvid_formats::scenario::FaultKind;
+use corvid_sim::swarm::Case;
 use corvid_sim::{Options, Script, Simulation, Stamp, Varying};
 
 use crate::{FAST, Outcome, audited};
@@ -396,5 +397,47 @@ fn known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_fl
     let mut world = linked(script().submit("lander-1", &plan), options);
     world.inject(BAD, FaultKind::StuckBit { share: 1.0, lasting: 9 * SOL });
     world.run_until(6 * HOUR).unwrap();
+    audited(world);
+}
+
+/// With one processor for all, the rover is found within two hours.
+#[test]
+#[should_panic(expected = "found that work varies, which is steady")]
+fn known_issue_a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own() {
+    let options = Options { processors: [("lander-1".into(), 1)].into(), ..Options::default() };
+    let mut world = linked(script().submit("lander-1", &shares(1..=4, 3000)), options);
+    world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
+    world.run_until(3 * HOUR).unwrap();
+    let blamed = faulty(&world);
+    audited(world);
+    assert_eq!(blamed, [BAD]);
+}
+
+#[test]
+#[should_panic(expected = "rover-3 found that steady varies, which is steady")]
+fn known_issue_a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data() {
+    Case::new(2_345_060_055).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "wrong results are neither flagged nor in doubt")]
+fn known_issue_a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt() {
+    let mut world = with_fault(spoils(0.2), 2000, ONE_OUTPUT);
+    world.inject(BAD, FaultKind::StuckBit { share: 0.2, lasting: 9 * SOL });
+    await_verdict(&mut world, SOL).unwrap();
+    world.run_until(2 * SOL).unwrap();
+    assert_eq!(view(&world, HOME).results_in_doubt(BAD), 0);
+    let report = audited(world);
+    let (left, wrong) = (report.wrong_unflagged, report.undetected);
+    assert!(left == 0, "{left} of {wrong} wrong results are neither flagged nor in doubt");
+}
+
+/// With one output, the audit is clean.
+#[test]
+#[should_panic(expected = "again and again")]
+fn known_issue_a_process_is_not_checked_once_for_each_of_its_outputs() {
+    let keys = String::from_iter((1..=3).map(|k| format!("outputs.o{k} = {{ size = '1 kB' }}\n")));
+    let mut world = with_fault(spoils(1.0), 300, &keys);
+    world.run_until(12 * HOUR).unwrap();
     audited(world);
 }
