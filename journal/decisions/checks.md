@@ -86,7 +86,7 @@ Shuffling stays because Fisher's test assumes it. No test fails without it.
   like a stuck bit, and 994 right results were flagged. A third node could tell, but none is asked.
 - A node with a processor of its own is not blamed for wavering, since a program may vary only there. Nor is a sure node whose likes are all unsure:
   they supply no controls, unless the kind checks its writes.
-- Faults on a quarter of like nodes, and at least two, look like a varying kind.
+- Faults on a quarter of like nodes, and at least two, look like a varying kind. That one fault can do so beside a sound node with no like is [a bug](../bugs/spot-check-seeds-that-fail.md).
 - One difference costs each node up to some hundred checks, which was 20 to 45% of slot time in five-node fleets with 4,400 to 6,000 tasks.
 - A varying kind cannot be checked, so a faulty node's results of it are all flagged.
 - A faulty node that is cut off for 12 hours after its verdict is known gets right results flagged too.
