@@ -889,6 +889,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Stowed data never drained to an added archive](bugs/added-archive-misses-old-data.md)
 - [Stowed data was still "saved" after its other keeper was retired](bugs/stowed-still-saved-after-loss.md)
 - [suspension-cuts-accepted-output](bugs/suspension-cuts-accepted-output.md)
+- [Swarm seeds in which spot checks go wrong](bugs/spot-check-seeds-that-fail.md)
 - [Tasks lost the field `empty`](bugs/tasks-drop-field-empty.md)
 - [Tasks of a version that no node runs waited for good](bugs/barred-earlier-version-waits-for-good.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
