@@ -56,3 +56,17 @@ Each build simulated it once, and played it with `corvid run --time-scale 200`, 
 The old build's late agreement was with the relay, in the run that the host disturbed most.
 
 So these runs do not show that [the cheaper hub](../decisions/a-hubs-cost.md) cured the [61% against 95%](targets-of-0.5.0.md#on-real-processes). That was 0.5.0 on another seed, for the whole 1.5 sols, on a host shared with other runs. The later passes were not played here.
+
+## Tiny tasks
+
+This is `bench/run results`, whose source is the same in both commits.
+
+| | be076b66 | ca5e3d19 |
+| --- | --- | --- |
+| Results a second | 4,917; 4,911; 4,113 | 4,576; 4,065; 3,998 |
+| Peak memory, MB | 88; 88; 90 | 93; 92; 93 |
+| A plan of 10 tasks: median, and worst, ms | 198, 200; 198, 200; 171, 201 | 197, 201; 197, 346; 197, 201 |
+| CPU of the whole machine, s | 142; 144; 175 | 158; 189; 191 |
+| Host wait, s | 0.86; 0.88; 1.59 | 0.26; 1.44; 0.49 |
+
+**ca5e3d19 was slower in each pair, by 7, 17 and 3%,** and by 17% in the medians. Both builds slowed as the runs went on, and their ranges overlap, so the size of the loss is uncertain. The cause was not traced.
