@@ -10,7 +10,7 @@
 | [A retrial is spent in three minutes](#a-retrial-is-spent-in-three-minutes) | 2045060141 | The product | 71 | Yes, but its cause only in part |
 | [Both rounds of runs are lost](#both-rounds-of-runs-are-lost) | 2045060339 | A known issue of the product | 138, with the trace | Yes |
 | The same | 2335060032 | The same | 20 | Yes |
-| [A result rests on five runs that differ](#a-result-rests-on-five-runs-that-differ) | 2545060051 | Likely the check | 74 | On four of its eight nodes |
+| [A result rests on five runs that differ](#a-result-rests-on-five-runs-that-differ) | 2545060051 | Likely the check | 74 | Yes, but not what `status` says |
 
 The seconds are those of a release build with `--jobs 1`, on a shared machine. A trace of many nodes can double them.
 
@@ -108,7 +108,7 @@ The check says that `top/1` "was not delivered to rover-1", which refuses it as 
 
 - Five nodes each give `first/1/1/1/2` other bytes, four of them under a `wrong-results` fault. Neither rover-1 nor lander-1 ever tells of its acceptance, or of that of `gather/1/1/1`, which reads it and has four differing results.
 - The only result of `top/1` is unsure, and built on a gather that rover-1 made under such a fault. Its kind is flaky, and three other nodes' runs fail on provisional inputs.
-- Every node says that it waits for the verdict on the gather.
+- Every node says that it waits for the verdict on the gather. A second model, which traced the seed by itself, found that `first/1/1/1/2` and the two other gathers read `failed`.
 
 **Read.** No more runs are asked for once five nodes' results differ, so that verdict never comes. A task that has failed three times on provisional inputs runs again only on final ones. Both rules are meant, and the refusal keeps wrong bytes from a reader.
 `holds_only_unconfirmed` does not excuse such a result while some host has yet to finish the task. It does not allow for a task that has no attempt left.
