@@ -869,6 +869,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [seal-skips-readers-of-real-output](bugs/seal-skips-readers-of-real-output.md)
 - [Second copies crowd out new raw data (K1)](bugs/k1-second-copies-crowd-out-raw-data.md)
 - [second-withdrawal-ignored](bugs/second-withdrawal-ignored.md)
+- [Seeds that stall, and one that misses a clash](bugs/seeds-that-stall.md)
 - [Seeds that still fail](bugs/seeds-that-still-fail.md)
 - [seeking-stdout-now-fails](bugs/seeking-stdout-now-fails.md)
 - [shared-memory-hits-output-limit](bugs/shared-memory-hits-output-limit.md)
