@@ -15,11 +15,12 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **A sure node that wavers is never blamed** if all others with its processor are unsure, since [it then has no controls](../decisions/checks.md#limits). That is by reading.
 - **[A small bias toward blaming](unsure-checks-blame-a-sound-node.md) remains** where only some of a node's runs are unsure. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
-- **[Three faults that only a swarm seed replays](seeds-that-stall.md):** the last lander alone remembers its own released names, a lander without slots keeps a task for good, and a retrial is spent in minutes.
 
 These are costs and gaps in the checks:
 
 - [A rover that stows](../decisions/what-stowing-costs.md#what-stands-in-the-way) pays 1.8 times the processor time of 0.6.0 for its puts, and takes 141 to 152 MB while it drains, against a goal of 128.
+- [Timed against 0.6.0](../runs/timed-against-0.6.0.md), tiny tasks were slower in each of three pairs, by 17% at the median. A simulated sol takes 9% more processor time. Neither was traced.
+- `overload` has 1.5 points fewer tasks on time than in 0.6.0's simulation, and `tactical` 0.5. Spot checks take slots that are not idle there, but that cause was not tried by itself.
 - An inquiry into a node can cost a small fleet 20 to 45% of its slot time.
 - No test shows that the random swarm catches a double vote. A written case does.
 - The swarm plays the core, and so exercises nothing that only the daemon or the store does: kept inputs, the hash of a program after each run, spare stores, and the opening of a device's files.

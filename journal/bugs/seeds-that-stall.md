@@ -13,6 +13,7 @@
 | [A result rests on five runs that differ](#a-result-rests-on-five-runs-that-differ) | 2545060051 | Likely the check | 74 | Yes, but not what `status` says |
 
 The seconds are those of a release build with `--jobs 1`, on a shared machine. A trace of many nodes can double them.
+The first three seeds are tests in crates/sim/tests/sim/stalls.rs, which are expected to fail.
 
 ## The last lander alone remembers its own names
 

@@ -29,7 +29,7 @@ A build gave the same counts in each run, with those keys or without, and every 
 | Metadata, MB | 490 | 206 | 223 |
 
 **Against 0.6.0 the job costs more, for 46 more tasks on time.** By the medians the simulator takes 15% more wall time, 9% more CPU and 7% more memory, all outside the old build's range.
-The fleet sends 23% more payload and repeats twice as much work. That is one seed, and the cause was not traced.
+The fleet sends 23% more payload and repeats twice as much work. That is one seed, and the cause was not traced. [Third copies](../decisions/third-copies.md) alone added 10 to 26% of payload on other seeds.
 
 Against `first-e2e` it has 2,307 more tasks on time and ends 2.5 times as soon, by its threads: it takes no less CPU, and 52% more memory. It has fewer tasks accepted by the end, and fewer deliveries on time.
 The host disturbed the last run.
