@@ -174,7 +174,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 
 ## Copies that lack or stay at ca5e3d19
 
-**Open.** A model traced these with the code frozen, so no fix was tried. No check was changed, and no seed lost data.
+**Open.** A model traced these with the code frozen, and tried one fix. No check was changed, and no seed lost data.
 
 | Cause | Seed | Looked at | At 8917a2ab |
 | --- | --- | --- | --- |
@@ -233,7 +233,10 @@ Silence calls only on a node that keeps the pack anyway (`calls_on`), since a to
 The counts leave out only overdue keepers, as [the promise](../../docs/promises.md#two-losses-at-once) says. `status` then prints "All data at rest has a third copy", and one more loss destroys saved data.
 The node does count the packs as having a keeper that is out of contact. Retiring the lost nodes starts the repair at once.
 
-**Likely fix.** Let silence call on a lander or archive too, if it covers both keepers. `status` should also list a keeper of which there is no fresh news among those that it does not count.
+**Fix, not applied.** [A patch](third-copy-stays-the-only-one.patch) lets silence call on a lander or archive too, if it covers both keepers. The first test below then passes, as do seeds 2035060205 and 2035060510.
+Of the 826 tests of `sim`, 426 were run with it and pass. The rest were not, nor was 3035060179. A lander that is only cut off would then keep its third copies and copy them to rovers, and that cost was not measured.
+
+The patch does not correct `status` before the `silence` ends. That should list a keeper of which there is no fresh news among those that it does not count.
 
 **Tests.** In `known_issue_a_third_copy_is_copied_once_both_keepers_are_silent`, one copy is left after seven sols, and both counts are zero.
 In `known_issue_two_lost_landers_are_missed_though_only_the_third_met_them` the survivor is a keeper. In a larger such case, the counts were zero for 48 hours, and the repair then took 4 minutes.
