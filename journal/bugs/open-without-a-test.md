@@ -15,6 +15,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **A sure node that wavers is never blamed** if all others with its processor are unsure, since [it then has no controls](../decisions/checks.md#limits). That is by reading.
 - **[A small bias toward blaming](unsure-checks-blame-a-sound-node.md) remains** where only some of a node's runs are unsure. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
+- **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 
 These are costs and gaps in the checks:
 

@@ -97,6 +97,12 @@ It had 183,503 of 200,010 tasks on time, which is 99.0% of the ceiling. The audi
 **The audit failed, with 13 late agreements** and nothing else. They were not traced, and the host held the emulator up for 21 real seconds.
 6,124 of 203,365 runs outlasted their runtime, so the report asks for `--time-scale 88`. The comparison with runs by hand was stopped unfinished.
 
+The third try was of ca5e3d19, seed 1, at 88 times the speed. It had 184,140 tasks on time, which is 99.4% of the ceiling. The audit ran them all again, and
+all 184,140 were fetched and equal a run by hand. **The audit failed again, with 4 late agreements** in 4,627 windows, and a stall excused 3 more.
+All four lie within 12 real seconds, between 44,632 and 45,674 s of the sol, and on four different pairs. That points to the host, but it was not traced.
+The run was not alone: up to seven cores traced swarm seeds and built tests at the lowest priority, and the host took 3% of all processor time. The minute of promise 5 lasts 0.7 s at that speed.
+891 of 200,581 runs outlasted their runtime.
+
 ## Why the comparison never finished
 
 It ran for over four minutes without a word, and the guess was that it used one core. It used them all. A run by hand costs 19 ms, nearly all of it Python's start,
