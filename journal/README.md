@@ -202,6 +202,7 @@ These are measurements and checks, with their methods.
 - [The record and an upgrade, on the code of 0.7.0](runs/record-of-0.7.0.md)
 - [The record, repeated on the fixes of 0.6.0](runs/record-of-0.6.0.md)
 - [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
+- [The targets of 0.7.0](runs/targets-of-0.7.0.md)
 - [Timed against 0.6.0](runs/timed-against-0.6.0.md)
 - [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
 - [What delay a link can bear](runs/long-delays.md)
