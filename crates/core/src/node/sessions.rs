@@ -5,7 +5,7 @@ use super::storage::Source;
 use crate::ids::NodeId;
 use crate::sync::SyncMessage;
 use crate::time::MINUTE;
-use crate::wire::Message;
+use crate::wire::{Message, Vouch};
 
 impl Node {
     pub(super) fn may_talk_to(&self, node: NodeId) -> bool {
@@ -97,7 +97,7 @@ impl Node {
                     self.hand_over(from);
                 }
             }
-            Message::Vouch { added, gone } => {
+            Message::Vouch(Vouch { added, gone, .. }) => {
                 self.storage.thirds_mut().hear(&self.cx, from, &added, gone.as_ref())
             }
             Message::Kinds(kinds) => self.transport_mut().hear_kinds(from, kinds),

@@ -92,6 +92,7 @@ impl<T> Barrier<T> {
                 | Record::SavedSweeps(_)
                 | Record::Tickets(_)
                 | Record::Waited(..)
+                | Record::Bare(_)
                 | Record::Trend(_)
                 | Record::ReleaseRank(..)
                 | Record::Running(_) => {}

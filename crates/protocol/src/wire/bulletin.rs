@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::codec::{LONGEST_IN_ROWS, Memory};
-use super::{Gauges, Malformed};
+use super::{Gauges, Malformed, Vouch};
 use crate::ids::{PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::policy::Load;
@@ -27,6 +27,8 @@ pub struct Bulletin {
     pub beacons: Vec<Beacon>,
     /// Of those that an earlier letter has carried, in the order of their nodes.
     pub postmarks: Vec<Postmark>,
+    /// All that a session would begin with, or nothing if that is not due.
+    pub vouches: Vec<Vouch>,
 }
 
 /// The mission time at which a start gave a reading that has since been in the post.

@@ -25,7 +25,7 @@ use crate::node::storage::{Storage, StorageMut, Tenant};
 use crate::policy::{Figure, Figures};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
-use crate::wire::Message;
+use crate::wire::{Message, Vouch};
 
 /// A review works on whole sets, so it rests for this long for each entry in them.
 const REST_AN_ENTRY: Millis = SECOND;
@@ -349,7 +349,8 @@ impl StorageMut<'_> {
     pub fn vouch_to(&mut self, peer: NodeId) {
         let thirds = self.storage.thirds();
         if thirds.is_on(self.cx) && self.cx.fleet.is_station(peer) {
-            self.cx.send(peer, Message::Vouch { added: thirds.vouched.clone(), gone: None });
+            let (holder, added) = (self.cx.start, thirds.vouched.clone());
+            self.cx.send(peer, Message::Vouch(Vouch { holder, losses: 0, added, gone: None }));
         }
     }
 
@@ -371,7 +372,8 @@ impl StorageMut<'_> {
         thirds.vouched = vouched;
         for (&id, peer) in &self.neighbours.peers {
             if peer.level && cx.fleet.is_station(id) && !(added.is_empty() && gone.is_empty()) {
-                cx.send(id, Message::Vouch { added: added.clone(), gone: Some(gone.clone()) });
+                let (added, gone) = (added.clone(), Some(gone.clone()));
+                cx.send(id, Message::Vouch(Vouch { holder: cx.start, losses: 0, added, gone }));
             }
         }
 

@@ -56,6 +56,7 @@ impl TransportMut<'_> {
                 .filter_map(|it| self.cx.postmark(it))
                 .take(beacons - 1)
                 .collect(),
+            vouches: Vec::new(),
         };
         // Only a scope has no bound, and to state none is to take everything.
         let encoded = Some(bulletin.encode()).filter(|it| it.len() <= MAX_LETTER_BYTES * 2 / 3);
