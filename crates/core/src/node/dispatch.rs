@@ -184,6 +184,7 @@ impl Node {
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
             ShardKey::Checks(node) => self.work_mut().card_changed(node),
             ShardKey::Trust(node) => self.work_mut().trust_changed(node),
+            ShardKey::OldChecks(_) | ShardKey::OldTrust(_) => {}
             ShardKey::Profile(_) | ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
         }
     }

@@ -53,6 +53,7 @@ impl Node {
                 Record::Standby { .. } | Record::Bare(_) => {}
                 Record::Spending(spending) => self.work_mut().resume_spending(spending),
                 Record::Unoffered(packs) => self.storage.load_unoffered(packs),
+                Record::SavedChecks(saved) => self.work_mut().load_checks(&saved),
                 Record::Stops(stops) => self.work_mut().load_stops(stops),
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),

@@ -13,7 +13,7 @@ pub use self::evidence::{ENOUGH, Evidence, LOOK_BACK, Makers, Variation, Wanted}
 use super::runs::Shared;
 use super::values::Latest;
 use super::{Ledger, Shard, ShardKey};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, RunId, TaskId};
 use crate::plan::Block;
 use crate::time::{Millis, SOL};
 
@@ -31,6 +31,10 @@ const MOST_DIFFERENCE_BYTES: usize = 200;
 pub struct Card {
     /// Nodes with one number should give the same bytes for any program that is steady.
     pub processor: u32,
+    /// Stands for the release that the node runs. Under another, a program may give other bytes.
+    pub release: u32,
+    /// When the node took up that release, or was last pardoned. Earlier results are no evidence.
+    pub began: Millis,
     /// As in the node's [verdict](super::trust::Verdict).
     pub pardons: u32,
     pub written: Millis,
@@ -40,6 +44,20 @@ pub struct Card {
     /// By [`kind_of`].
     pub kinds: BTreeMap<String, Sheet>,
 }
+
+/// What a node keeps to itself, so that a power cut loses no count and no check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedChecks {
+    /// It may be ahead of the published one.
+    pub card: Card,
+    /// The routine checks that have yet to end.
+    pub due: Vec<(TaskId, RunId)>,
+}
+
+/// A [`Card`] of disk format 1.8, field by field.
+pub type OldCard = (u32, u32, Millis, u16, bool, BTreeMap<String, OldSheet>);
+type OldSheet = (u8, Millis, Millis, Option<String>, BTreeMap<NodeId, OldTally>);
+type OldTally = (u32, [u16; 4], [Option<Millis>; 2]);
 
 /// Its checks of one version of a kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +81,8 @@ pub struct Tally {
     pub agreed: u16,
     pub wavered: u16,
     pub contradicted: u16,
+    /// Checks whose runs were unsure and differed from each other, which a failed write may explain.
+    pub unclear: u16,
     /// The agreements since the last difference.
     pub calm: u16,
     /// When the earliest contradicted result was made.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::checks::Card;
+use super::checks::{Card, OldCard};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
 use super::deeds::Deeds;
@@ -26,7 +26,7 @@ use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use super::throttles::Throttles;
 use super::timing::Late;
-use super::trust::Trust;
+use super::trust::{OldTrust, Trust};
 use super::twins::Twins;
 use super::unmet::Unmet;
 use super::values::{Header, Latest, Part, Profile, Troubles, Wants};
@@ -254,6 +254,13 @@ shard_kinds! {
     Saved(saved: Shared<SavedPacks>), CELL_BYTES + saved.seqs().count() * RUN_BYTES, [
         /// By the start that made the packs.
         Saved(start: StartId) => Reach::Carriers, Rank::Ordinary,
+    ];
+    OldChecks(card: Shared<Latest<OldCard>>), SMALL_BYTES, [
+        /// Disk format 1.8 wrote this and the next, and only its migration reads them.
+        OldChecks(node: NodeId) if false => Reach::All, Rank::Ordinary,
+    ];
+    OldTrust(trust: Shared<OldTrust>), SMALL_BYTES, [
+        OldTrust(node: NodeId) if false => Reach::All, Rank::Ordinary,
     ];
     Checks(card: Shared<Latest<Card>>), SMALL_BYTES + card.value.most_bytes(), [
         /// By the node that made them.

@@ -15,6 +15,7 @@ use super::task::Marks;
 use super::{BatchId, Ledger, Shard, ShardKey};
 use crate::ids::{Hash, PlanId, RunId, TaskId};
 use crate::pack::Lineage;
+use crate::time::Millis;
 
 /// What comparing a result takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +70,8 @@ pub enum Post {
     Discarded(Print),
     /// A run gave these bytes, as the lineage of a result that was built on it shows.
     BuiltOn(Fingerprint),
+    /// When a faulty node's run ended, for the nodes that do not store its result.
+    Made(RunId, Millis),
 }
 
 /// `None` if the run did without one of these inputs.
@@ -117,7 +120,7 @@ impl Ledger {
     pub fn posted_print(&self, task: TaskId) -> Option<Print> {
         self.posts(task).find_map(|post| match post {
             Post::Asked | Post::Read { .. } | Post::Lacked { .. } | Post::ReadMany { .. } => None,
-            Post::Discarded(_) | Post::BuiltOn(_) => None,
+            Post::Discarded(_) | Post::BuiltOn(_) | Post::Made(..) => None,
             Post::Accepted(print) => Some(print),
             Post::Deleted(run, print) => self.task(task)?.accepts(run).then_some(print),
         })

@@ -1,11 +1,13 @@
 //! Whether a node is taken to compute rightly: the verdict of [checks](super::checks), and an
 //! operator's word above it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::runs::{Lattice, Shared};
 use super::task::TaskCell;
-use super::values::Latest;
+use super::values::{Latest, hybrid_timestamp};
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{NodeId, RunId};
 use crate::time::Millis;
@@ -37,11 +39,36 @@ pub enum Ruling {
     Distrusted,
 }
 
+/// A ruling, with the mission time at which it was given.
+type Given = Latest<(Ruling, Millis)>;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trust {
     pub verdict: Verdict,
-    /// With the mission time at which it was given.
-    pub ruling: Latest<(Ruling, Millis)>,
+    /// The last holds. Distrusts in a row hold from the earliest, so some of those before it are kept,
+    /// with the ruling that they followed.
+    rulings: BTreeSet<Given>,
+}
+
+/// A [`Trust`] of disk format 1.8, which had only the last ruling.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OldTrust(pub Verdict, pub Given);
+
+impl Lattice for OldTrust {
+    /// It is converted before any ledger sees it.
+    fn join(&mut self, _: &Self) {}
+}
+
+impl From<&OldTrust> for Trust {
+    fn from(OldTrust(verdict, ruling): &OldTrust) -> Self {
+        Self { verdict: *verdict, rulings: [ruling.clone()].into() }
+    }
+}
+
+impl From<Verdict> for Trust {
+    fn from(verdict: Verdict) -> Self {
+        Self { verdict, ..Self::default() }
+    }
 }
 
 impl Fault {
@@ -56,7 +83,16 @@ impl Fault {
 
 impl Lattice for Trust {
     fn join(&mut self, other: &Self) {
-        self.ruling.join(&other.ruling);
+        let all = Vec::from_iter(std::mem::take(&mut self.rulings).union(&other.rulings).cloned());
+        for given in all.into_iter().rev() {
+            let is_distrust = given.value.0 == Ruling::Distrusted;
+            if !is_distrust || self.distrusted_since().is_none_or(|it| given.value.1 < it) {
+                self.rulings.insert(given);
+            }
+            if !is_distrust {
+                break;
+            }
+        }
         let (mine, theirs) = (&mut self.verdict, other.verdict);
         if theirs.pardons > mine.pardons {
             *mine = theirs;
@@ -68,18 +104,28 @@ impl Lattice for Trust {
 
 impl Trust {
     pub fn ruling(&self) -> Ruling {
-        self.ruling.value.0
+        self.rulings.last().map_or(Ruling::Judged, |it| it.value.0)
     }
 
-    /// With the ruling applied.
+    /// The fact that overrides the rulings in this one.
+    pub fn overruled(&self, ruling: Ruling, now: Millis) -> Self {
+        let revision = hybrid_timestamp(self.rulings.last().map(|it| it.revision), now);
+        // Saying it again must not end any doubts, even across a `trust` that this node has not heard of.
+        let since = self.distrusted_since().filter(|_| ruling == Ruling::Distrusted);
+        let value = (ruling, since.map_or(now, |it| it.min(now)));
+        Self { rulings: [Latest { revision, value }].into(), ..Self::default() }
+    }
+
+    fn distrusted_since(&self) -> Option<Millis> {
+        self.rulings.iter().find(|it| it.value.0 == Ruling::Distrusted).map(|it| it.value.1)
+    }
+
+    /// With the rulings applied.
     pub fn fault(&self) -> Option<Fault> {
-        match self.ruling.value {
-            (Ruling::Judged, _) => self.verdict.fault,
-            (Ruling::Trusted, _) => None,
-            (Ruling::Distrusted, at) => {
-                self.verdict.fault.or(Some(Fault { found: at, since: at, wavers: false }))
-            }
-        }
+        let ordered =
+            self.distrusted_since().map(|at| Fault { found: at, since: at, wavers: false });
+        let found = self.verdict.fault.filter(|_| self.ruling() != Ruling::Trusted);
+        found.into_iter().chain(ordered).reduce(Fault::joined)
     }
 }
 
@@ -126,7 +172,36 @@ mod tests {
 
     fn verdict(pardons: u32, fault: Option<(Millis, bool)>) -> Trust {
         let fault = fault.map(|(since, wavers)| Fault { found: 9, since, wavers });
-        Trust { verdict: Verdict { pardons, fault }, ..Trust::default() }
+        Verdict { pardons, fault }.into()
+    }
+
+    /// Each subset of five rulings, given on nodes that have heard of no other, in each order and grouping.
+    #[test]
+    fn distrusts_in_a_row_hold_from_the_earliest_however_they_meet() {
+        use Ruling::{Distrusted, Judged, Trusted};
+        let given = [Distrusted, Trusted, Distrusted, Distrusted, Judged];
+        let at = |k: usize| (k as Millis + 1) * 1000;
+        let joined = |mut a: Trust, b: Trust| {
+            a.join(&b);
+            a
+        };
+        for code in 0..5_usize.pow(5) {
+            let order = [0, 1, 2, 3, 4].map(|place| code / 5_usize.pow(place) % 5);
+            let [a, b, c, d, e] = order.map(|k| Trust::default().overruled(given[k], at(k)));
+            let all = joined(joined(a.clone(), b.clone()), joined(c.clone(), d.clone()));
+            let all = joined(all, e.clone());
+            assert_eq!(all, [d, c, b, a].into_iter().fold(e, joined));
+            let heard = (0..5).rev().filter(|k| order.contains(k));
+            let first = heard.take_while(|&k| given[k] == Distrusted).last();
+            assert_eq!(all.fault().map(|it| it.since), first.map(at), "{order:?}");
+        }
+    }
+
+    #[test]
+    fn a_later_verdict_does_not_hide_a_distrust() {
+        let mut trust = verdict(0, Some((5, false)));
+        trust.join(&trust.overruled(Ruling::Distrusted, 2));
+        assert_eq!(trust.fault().map(|it| it.since), Some(2));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use self::doubts::Doubts;
 use self::picking::Picking;
 use super::WorkMut;
 use crate::ids::{Hash, JobId, NodeId, RunId, TaskId};
-use crate::ledger::checks::{Card, Outcome, Variation, Wanted, kind_of};
+use crate::ledger::checks::{Card, Outcome, SavedChecks, Variation, Wanted, kind_of};
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
@@ -121,6 +121,11 @@ impl WorkMut<'_> {
             checks.card = Card { processor, kinds: BTreeMap::new(), ..checks.card };
             checks.is_card_stale = self.cx.ledger.card(self.cx.me).is_some();
         }
+    }
+
+    pub fn load_checks(&mut self, SavedChecks { card, due }: &SavedChecks) {
+        self.work.checks.card = card.clone();
+        self.work.checks.due.extend(due.iter().map(|&it| Check::new(it, Purpose::Routine, 0)));
     }
 
     /// This node's own comes from its disk, or from before a rollback.

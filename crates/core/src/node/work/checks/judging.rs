@@ -7,8 +7,7 @@ use crate::ids::{Hash, NodeId};
 use crate::io::{Notice, Refusal};
 use crate::ledger::checks::{Card, Evidence, LOOK_BACK};
 use crate::ledger::task::TaskCell;
-use crate::ledger::trust::{Fault, Ruling, Trust, Verdict};
-use crate::ledger::values::{Latest, hybrid_timestamp};
+use crate::ledger::trust::{Fault, Ruling, Verdict};
 use crate::node::work::WorkMut;
 use crate::time::{HOUR, Millis};
 
@@ -25,13 +24,8 @@ impl WorkMut<'_> {
         if !self.cx.fleet.contains(node) {
             return Err(Refusal::Invalid(format!("the fleet has no node number {}", node.0)));
         }
-        let (known, now) = (self.cx.ledger.trust(node), self.cx.mission_time());
-        // Saying it again must not end the doubts about what the node has made meanwhile.
-        let at = if known.ruling() == ruling { known.ruling.value.1 } else { now };
-        let revision = hybrid_timestamp(Some(known.ruling.revision), now);
-        let ruling = Latest { revision, value: (ruling, at) };
-        let trust = Trust { ruling, ..Trust::default() };
-        if trust.ruling() == Ruling::Trusted {
+        let trust = self.cx.ledger.trust(node).overruled(ruling, self.cx.mission_time());
+        if ruling == Ruling::Trusted {
             self.pardon(node);
         }
         self.cx.ledger.add_trust(node, trust);
@@ -40,7 +34,7 @@ impl WorkMut<'_> {
     }
 
     fn give_verdict(&mut self, node: NodeId, verdict: Verdict) {
-        self.cx.ledger.add_trust(node, Trust { verdict, ..Trust::default() });
+        self.cx.ledger.add_trust(node, verdict.into());
     }
 
     fn pardon(&mut self, node: NodeId) {
