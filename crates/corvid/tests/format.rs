@@ -53,7 +53,9 @@ async fn start(dir: &Path, program: &str, role: &str, time_scale: f64) -> LocalF
         node = [{{ name = "{role}-{{1..4}}", role = "{role}", storage = "1 GB", slots = 1 }}]
         kind.mesh.synthetic = true"#
     );
-    let options = Options { time_scale, ..Options::new(program) };
+    // A store names its authority, whose key serves only these tests.
+    let authority = Some(kept("authority").0);
+    let options = Options { time_scale, authority, ..Options::new(program) };
     LocalFleet::start(dir, &fleet, options).await.unwrap()
 }
 
@@ -537,9 +539,18 @@ async fn used_fleet(dir: &Path, version: &str) -> (LocalFleet, PathBuf) {
 }
 
 #[tokio::test]
+async fn a_used_fleet_of_release_0_7_0_keeps_its_orders_revisions_pins_seals_and_released_names() {
+    goes_on_as_used("1.8").await;
+}
+
+#[tokio::test]
 async fn a_used_fleet_of_release_0_6_0_keeps_its_orders_revisions_pins_seals_and_released_names() {
+    goes_on_as_used("1.7").await;
+}
+
+async fn goes_on_as_used(version: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let (fleet, _) = used_fleet(dir.path(), "1.7").await;
+    let (fleet, _) = used_fleet(dir.path(), version).await;
     // The second start reads what the first wrote.
     for _ in 0..2 {
         fleet.kill_all();

@@ -42,6 +42,8 @@ pub struct Options {
     pub seed: u64,
     pub runtime_noise: f64,
     pub bias: Bias,
+    /// The folder of the authority that issues the nodes' keys, if it is not to be a new one.
+    pub authority: Option<PathBuf>,
 }
 
 impl Options {
@@ -57,6 +59,7 @@ impl Options {
             seed: 1,
             runtime_noise: 0.0,
             bias: Bias::default(),
+            authority: None,
         }
     }
 }

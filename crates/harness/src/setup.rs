@@ -47,7 +47,8 @@ pub fn lay_out(
 ) -> Result<(MissionClock, Vec<PathBuf>)> {
     let dirs: Vec<_> = fleet.nodes.iter().map(|node| node_dir(dir, &node.name)).collect();
     // Keys take several fsyncs each, so they are made before the mission's start is set.
-    let authority = Authority::generate()?;
+    let authority =
+        options.authority.as_deref().map_or_else(Authority::generate, Authority::load)?;
     fleet.nodes.par_iter().zip(&dirs).try_for_each(|(node, dir)| {
         // A folder that `init` has made keeps its keys, and gets other settings.
         _ = fs::remove_file(dir.join(FILE_NAME));

@@ -246,6 +246,7 @@ impl<'a> Rehearsal<'a> {
 
 fn options(scenario: &Scenario, program: PathBuf, policy: Option<String>) -> Options {
     Options {
+        authority: None,
         program,
         links: Links::Trace(scenario.contacts.clone()),
         forecast: scenario.forecast.clone(),
