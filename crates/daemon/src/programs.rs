@@ -15,10 +15,9 @@ use std::time::{Duration, Instant};
 use corvid_core::fleet::{Device, Kind};
 use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
-use corvid_runner::{Bundle, Reach, paths_in, plain_paths_in};
+use corvid_runner::{Bundle, Reach, paths_in, plain_paths_in, view};
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::fs::{Access, access};
 use rustix::io::ioctl_fionread;
 
 use self::turns::{LONGEST_PAUSE, SLOW_HASH, Turns};
@@ -80,18 +79,18 @@ pub fn identity(path: &Path) -> Option<Identity> {
 
 /// That of a `readable` path, without its times. An empty folder is what a disk leaves that is not mounted.
 fn presence(path: &Path) -> Result<Identity, String> {
-    let flaw = match path.metadata() {
+    let flaw = match view::probe(path).and_then(|()| path.metadata()) {
         Ok(_) if path.read_dir().is_ok_and(|mut it| it.next().is_none()) => "is empty".into(),
         Ok(it) => return Ok(Identity { inode: (it.dev(), it.ino()), size: 0, changed: (0, 0) }),
         Err(error) if error.kind() == ErrorKind::NotFound => "is missing".into(),
-        Err(error) => format!("cannot be read: {error}"),
+        Err(error) => format!("cannot be read by a task: {error}"),
     };
     Err(format!("the `readable` path {} {flaw}", path.display()))
 }
 
 /// Many libraries would use the processor instead without a word, and give other bytes.
 fn device_flaw(path: &Path) -> Option<String> {
-    let flaw = match access(path, Access::READ_OK | Access::WRITE_OK) {
+    let flaw = match view::probe_device(path) {
         Err(error) => format!("cannot be opened by this user: {error}"),
         Ok(()) if path.metadata().is_ok_and(|it| it.file_type().is_char_device()) => return None,
         Ok(()) => "is not a character device".into(),
@@ -182,6 +181,19 @@ impl Guard {
         kind.device_paths(&self.devices).iter().find_map(|path| device_flaw(path))
     }
 
+    /// Why a task could not open its device, or a path that its command names.
+    fn closure(&self, name: &str) -> Option<String> {
+        let kind = self.charter.fleet.kinds.get(name)?;
+        let closed = view::words_like_paths(kind).find(|it| {
+            view::probe(it).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
+                && view::is_granted(it)
+        });
+        let flaw = |path: PathBuf| {
+            format!("a task may not read {}, which its command names", path.display())
+        };
+        self.device_flaw(name).or(closed.map(flaw))
+    }
+
     pub fn reach(&self, kind: &Kind) -> Reach {
         kind.command.as_ref().map(|_| Reach::of(kind).with(&self.readable)).unwrap_or_default()
     }
@@ -239,9 +251,9 @@ impl Guard {
             Some(Identity { size: digest(mark.parent()?)?, ..own })
         });
         let folders = self.folders(name).map(|it| presence(it).ok());
-        let no_device = self.device_flaw(name).map(|_| None);
+        let closed = self.closure(name).map(|_| None);
         let files = self.files(name).into_iter().map(|path| identity(&path));
-        bundle.into_iter().chain(files).chain(folders).chain(no_device).collect()
+        bundle.into_iter().chain(files).chain(folders).chain(closed).collect()
     }
 
     /// Why this node cannot run the kind while its files have these identities, if it cannot.
@@ -361,7 +373,7 @@ impl Guard {
             return Some("its bundle is not signed; run `corvid init`".into());
         } else if let Some(cause) = self.folders(name).find_map(|it| presence(it).err()) {
             return Some(cause);
-        } else if let Some(cause) = self.device_flaw(name) {
+        } else if let Some(cause) = self.closure(name) {
             return Some(cause);
         } else if !path(kind).is_some_and(|path| path.is_file()) {
             return Some("its program is not installed".into());

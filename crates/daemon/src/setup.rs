@@ -1,6 +1,7 @@
 //! Everything that a node reads from outside its data folder.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, Forecast, Since};
@@ -248,13 +249,16 @@ impl Setup {
 
     pub fn runner(&self) -> corvid_runner::Settings {
         let settings = &self.settings;
-        let private = [&settings.keys, &settings.api.credential, &settings.data];
+        let stores = [settings.data.clone(), crate::mount::spare_folder(settings)];
+        let private = stores.iter().flat_map(|it| with_kept_copies(it));
         corvid_runner::Settings {
             speed: self.fleet.node(self.me).speed,
             time_scale: settings.time_scale(),
             data_scale: settings.data_scale(),
             sandbox: settings.sandbox.unwrap_or(true),
-            private: private.into_iter().cloned().collect(),
+            private: private
+                .chain([settings.keys.clone(), settings.api.credential.clone()])
+                .collect(),
             readable: settings.readable.clone(),
             devices: self.fleet.node(self.me).devices.clone(),
             checkpoints: corvid_runner::Allowance {
@@ -267,6 +271,14 @@ impl Setup {
         }
         .for_slots(self.fleet.node(self.me).slots)
     }
+}
+
+/// A store's folder, and those in which it was set aside after a merge.
+fn with_kept_copies(store: &Path) -> Vec<PathBuf> {
+    let start = format!("{}.kept-", store.display());
+    let beside = store.with_file_name("").read_dir().into_iter().flatten().flatten();
+    let kept = beside.map(|it| it.path()).filter(|it| it.to_string_lossy().starts_with(&start));
+    kept.chain([store.to_owned()]).collect()
 }
 
 fn read_forecast(settings: &Settings, fleet: &Fleet) -> Result<Forecast, Error> {

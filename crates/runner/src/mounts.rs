@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
@@ -43,6 +43,31 @@ impl AsFd for Mounts {
 pub fn points() -> io::Result<BTreeSet<PathBuf>> {
     let point = |line: &[u8]| line.split(|&it| it == b' ').nth(4).map(unescape);
     Ok(fs::read(LIST)?.split(|&it| it == b'\n').filter_map(point).collect())
+}
+
+/// The paths besides these by which mounts show them, a part of them, or the place where they lie.
+pub fn other_ways_to(paths: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
+    let list = fs::read(LIST)?;
+    let mounts = Vec::from_iter(list.split(|&it| it == b'\n').filter_map(|line| {
+        let mut fields = line.split(|&it| it == b' ').skip(2);
+        Some((fields.next()?, unescape(fields.next()?), unescape(fields.next()?)))
+    }));
+    // What `to` shows of a path, if that lies in `from` or holds it.
+    let carry = |path: &Path, from: &Path, to: &Path| match path.strip_prefix(from) {
+        Ok(inner) => Some(PathBuf::from_iter(to.iter().chain(inner))),
+        Err(_) => from.starts_with(path).then(|| to.to_owned()),
+    };
+    let (paths, mut ways) =
+        (Vec::from_iter(paths.iter().flat_map(fs::canonicalize)), BTreeSet::new());
+    for path in &paths {
+        for (disk, root, point) in &mounts {
+            let Some(on_disk) = carry(path, point, root) else { continue };
+            let of_disk = mounts.iter().filter(|it| it.0 == *disk);
+            ways.extend(of_disk.filter_map(|(_, root, point)| carry(&on_disk, root, point)));
+        }
+    }
+    ways.retain(|way| !paths.iter().any(|it| way.starts_with(it)));
+    Ok(ways)
 }
 
 /// The places of the writable mounts that follow those of another namespace, but for those that this

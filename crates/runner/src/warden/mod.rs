@@ -36,6 +36,7 @@ mod stand_ins;
 mod stdout;
 mod sys;
 mod watch;
+mod ways;
 
 use std::cell::{Cell, LazyCell};
 use std::fs::{self, File};
@@ -312,7 +313,7 @@ impl Warden {
         self.inputs.keep_in_memory(is_command)?;
         self.folder.keep_in_memory(is_command && order.starts_in_memory)?;
         if is_command {
-            self.shared.provide(shared::needed_by(order))?;
+            self.shared.provide(order)?;
             self.size.show(&order.limits, self.folder.root())?;
         }
         order.bundle.iter().try_for_each(|it| self.bundles.show(it, self.folder.root()))
@@ -478,6 +479,7 @@ impl Warden {
         };
         let mut progress = order.checkpoint.as_ref().map(resume).transpose()?;
         if let Some(access) = &order.access {
+            self.shared.make_copies(order.limits.memory_bytes)?;
             self.sandbox.prepare(program, access, &self.shared)?;
         }
         let granted = self.sandbox.granted();

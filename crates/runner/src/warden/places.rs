@@ -85,7 +85,8 @@ impl<'a> Places<'a> {
             rooms.insert(slot.metadata()?.dev(), (room, most));
         }
         let stand_ins = StandIns::of(shared.uncovered().filter(|_| is_confined), || {
-            needed_by(order).into_iter().chain([slot.to_owned()])
+            let named = order.access.iter().flat_map(|it| it.named.clone());
+            needed_by(order).into_iter().chain(named).chain([slot.to_owned()])
         });
         held.paths = stand_ins.are_any() && (!survey.is_over || survey.need == Need::Folder);
         held.semaphores = !held.paths && survey.need == Need::Semaphores;

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 use std::error::Error;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -20,8 +20,11 @@ use super::calls::Sockets;
 use super::lookups::Lookups;
 use super::settings::{self, Settings};
 use super::shared::SharedFolders;
+use super::ways::Ways;
 use super::{calls, folder};
+use crate::checkpoints::is_of_kernel;
 use crate::protocol::{Access, DATA, INPUTS, MADE, OWN_EXECUTABLE};
+use crate::view;
 
 /// The first version that stops a task from truncating the node's files.
 const LEAST_ABI: ABI = ABI::V3;
@@ -85,6 +88,7 @@ pub struct Granted {
     lookups: RefCell<Option<Lookups>>,
     /// The paths whose replacement must be noticed, and the file to which each led.
     watched: Vec<(PathBuf, Option<(u64, u64)>)>,
+    pub ways: Ways,
     /// The files of its device, and when each had last changed as the run began.
     device: Vec<(PathBuf, Option<(i64, i64)>)>,
     /// These three have no links in them.
@@ -132,6 +136,7 @@ impl Granted {
             let cause = format!("{path:?} changed during the run, and may have been closed to it");
             return Err(io::Error::other(cause));
         }
+        self.ways.check()?;
         if self.is_current() {
             return Ok(());
         }
@@ -173,10 +178,19 @@ impl Sandbox {
         access: &Access,
         shared: &SharedFolders,
     ) -> io::Result<()> {
-        let shared = shared.folders().collect();
-        let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
-        // The built-in programs have none.
+        let mut access = access.clone();
+        access.named.retain(|it| !shared.is_copy(it));
+        // The built-in programs have no use for them, nor for settings.
         let (has_settings, began) = (program != Path::new(OWN_EXECUTABLE), Instant::now());
+        for path in access.granted().filter(|_| has_settings) {
+            if let Err(cause) = view::probe(path)
+                && cause.kind() == ErrorKind::PermissionDenied
+            {
+                return Err(io::Error::other(format!("a task cannot read {path:?}: {cause}")));
+            }
+        }
+        let grants =
+            Grants { program: program.to_owned(), access, shared: shared.folders().collect() };
         if has_settings && self.settings.as_ref().is_none_or(|it| it.1 <= began) {
             let found = Settings::find();
             if self.settings.as_ref().is_none_or(|it| it.0 != found) {
@@ -185,7 +199,7 @@ impl Sandbox {
             self.settings = Some((found, began + began.elapsed() * SEARCH_SHARE));
         }
         let known = self.kept.iter().position(|it| it.0 == grants).map(|at| self.kept.remove(at).1);
-        let granted = match known.filter(Granted::is_current) {
+        let mut granted = match known.filter(Granted::is_current) {
             Some(known) => known,
             None => {
                 let settings = self.settings.as_ref().filter(|_| has_settings);
@@ -196,7 +210,9 @@ impl Sandbox {
                 Granted { sockets: self.sockets, ruleset, lookups: lookups.into(), ..granted }
             }
         };
-        let device = access.device.iter().map(|it| (it.clone(), Granted::changed_at(it))).collect();
+        granted.ways.mark();
+        let device =
+            grants.access.device.iter().map(|it| (it.clone(), Granted::changed_at(it))).collect();
         self.kept.insert(0, (grants, Granted { device, ..granted }));
         self.kept.truncate(MOST_KEPT);
         Ok(())
@@ -224,12 +240,15 @@ fn build_ruleset(
     granted: &mut Granted,
 ) -> Result<OwnedFd, Failure> {
     // These may lead through links, and the paths of the rules do not.
-    access
-        .readable
-        .iter()
-        .map(PathBuf::as_path)
-        .chain([&**program])
-        .for_each(|it| granted.note(it));
+    let paths = || access.granted().map(PathBuf::as_path);
+    paths().chain([&**program]).for_each(|it| granted.note(it));
+    let private = Vec::from_iter(access.private.iter().filter_map(|it| lookups.resolve(it)));
+    // The task may do as it likes in its own folders, and the kernel's have no lasting times.
+    let counts = |path: &Path| {
+        let mut left_out = private.iter().map(PathBuf::as_path).chain(shared.iter().copied());
+        !left_out.any(|it| path.starts_with(it)) && !is_of_kernel(path)
+    };
+    granted.ways = Ways::to(paths(), counts);
     let read = AccessFs::from_read(WANTED_ABI);
     let mut ruleset = empty_ruleset()?;
     let mut allow = |path: &Path, rights: BitFlags<AccessFs>| {
@@ -248,12 +267,12 @@ fn build_ruleset(
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
     granted.writable.push(Path::new(folder::OUT).canonicalize()?);
-    granted.listable.clone_from(&settings.folders);
-    // Programs list a folder of settings even if it holds a secret.
-    for folder in &settings.folders {
+    let Open { whole, listed } = readable(access, settings, lookups);
+    for folder in &listed {
         allow(folder, AccessFs::ReadDir.into())?;
     }
-    for path in readable(access, settings, lookups) {
+    granted.listable = listed;
+    for path in whole {
         if !settings::is_state(&path) {
             granted.note(&path);
         }
@@ -286,22 +305,30 @@ fn build_ruleset(
 /// Whether a task may read what lies at this path, which has no links before its last part.
 pub fn can_read(path: &Path, access: Option<&Access>) -> bool {
     let open = access.map(|access| readable(access, Settings::find(), &mut Lookups::begin()));
-    open.is_none_or(|open| open.iter().any(|open| path.starts_with(open)))
+    open.is_none_or(|open| open.whole.iter().any(|open| path.starts_with(open)))
 }
 
-fn readable(access: &Access, settings: Settings, lookups: &mut Lookups) -> Vec<PathBuf> {
+fn readable(access: &Access, settings: Settings, lookups: &mut Lookups) -> Open {
     let private = Vec::from_iter(access.private.iter().filter_map(|it| lookups.resolve(it)));
-    let mut open = Vec::new();
+    let mut open = Open::default();
     for path in &access.readable {
-        open.extend(without(path, &private, lookups));
+        open.add(path, &private, lookups);
     }
-    open.extend(system(private, settings, lookups));
+    for word in &access.named {
+        let Some(path) = lookups.resolve(word) else { continue };
+        // It opens a secret only by naming it.
+        let secrets = settings.closed.iter().filter(|it| !path.starts_with(it));
+        open.add(&path, &Vec::from_iter(private.iter().chain(secrets).cloned()), lookups);
+    }
+    open.add_system(private, settings, lookups);
     open
 }
 
 /// What every task can read that an update can change. In Nix's store, a path names its contents.
 pub fn installed_files() -> Vec<PathBuf> {
-    let mut all = system(Vec::new(), Settings::find(), &mut Lookups::begin());
+    let mut open = Open::default();
+    open.add_system(Vec::new(), Settings::find(), &mut Lookups::begin());
+    let mut all = open.whole;
     all.retain(|path| match path.strip_prefix("/etc") {
         Ok(name) => RUNTIME_SETTINGS.iter().any(|it| name.to_string_lossy().starts_with(it)),
         Err(_) => !["/dev", "/proc", "/sys", "/nix", "/var"].iter().any(|it| path.starts_with(it)),
@@ -311,28 +338,38 @@ pub fn installed_files() -> Vec<PathBuf> {
     all
 }
 
-fn system(mut private: Vec<PathBuf>, settings: Settings, lookups: &mut Lookups) -> Vec<PathBuf> {
-    private.extend(settings.closed);
-    let all = SYSTEM.iter().map(PathBuf::from).chain(settings.folders);
-    all.flat_map(|path| without(&path, &private, lookups)).collect()
+/// Paths without links.
+#[derive(Default)]
+struct Open {
+    whole: Vec<PathBuf>,
+    /// The folders that hold something private. A program would take one that it cannot list for empty.
+    listed: Vec<PathBuf>,
 }
 
-/// Paths that cover all of `path` but the private ones. Landlock can only allow, so a folder that
-/// holds something private is replaced by its other entries.
-fn without(path: &Path, private: &[PathBuf], lookups: &mut Lookups) -> Vec<PathBuf> {
-    let Some(path) = lookups.resolve(path) else { return Vec::new() };
-    if private.iter().any(|secret| path.starts_with(secret)) {
-        return Vec::new();
-    }
-    if !private.iter().any(|secret| secret.starts_with(&path)) {
-        return vec![path];
-    }
-    let mut open = Vec::new();
-    for entry in lookups.list(&path) {
-        // A link needs no rule of its own, and one for its target could give a private path away.
-        if lookups.is_plain(&entry) {
-            open.extend(without(&entry, private, lookups));
+impl Open {
+    fn add_system(&mut self, mut private: Vec<PathBuf>, settings: Settings, lookups: &mut Lookups) {
+        private.extend(settings.closed);
+        for path in SYSTEM.iter().map(PathBuf::from).chain(settings.folders) {
+            self.add(&path, &private, lookups);
         }
     }
-    open
+
+    /// Covers all of `path` but the private ones. Landlock can only allow, so a folder that
+    /// holds something private is replaced by its other entries.
+    fn add(&mut self, path: &Path, private: &[PathBuf], lookups: &mut Lookups) {
+        let Some(path) = lookups.resolve(path) else { return };
+        if private.iter().any(|secret| path.starts_with(secret)) {
+            return;
+        }
+        if !private.iter().any(|secret| secret.starts_with(&path)) {
+            return self.whole.push(path);
+        }
+        for entry in lookups.list(&path) {
+            // A link needs no rule of its own, and one for its target could give a private path away.
+            if lookups.is_plain(&entry) {
+                self.add(&entry, private, lookups);
+            }
+        }
+        self.listed.push(path);
+    }
 }

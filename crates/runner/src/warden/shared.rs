@@ -7,6 +7,7 @@
 //!
 //! The node's data or a program may lie in a covered folder. Mounted back in, they would come under
 //! the rule that lets the task write there. So the real folder is mounted aside, and links lead to it.
+//! Anything else there that a command names may be a scratch file, so each try gets a copy of that.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
@@ -16,12 +17,15 @@ use std::path::{Component, Path, PathBuf};
 use std::{fs, io, mem};
 
 use rustix::mount::mount_bind_recursive;
+use walkdir::WalkDir;
 
-use super::{folder, namespaces};
+use super::{Fault, folder, namespaces};
 use crate::protocol::Order;
+use crate::view::{self, SCRATCH_FOLDERS};
 
 /// Each folder, and one that is on every machine and closed to tasks, over which it can be set aside.
-const FOLDERS: [(&str, &str); 2] = [("/dev/shm", "/sys/block"), ("/tmp", "/sys/firmware")];
+const FOLDERS: [(&str, &str); 2] =
+    [(SCRATCH_FOLDERS[0], "/sys/block"), (SCRATCH_FOLDERS[1], "/sys/firmware")];
 
 /// The paths that must still lead through the covers.
 pub fn needed_by(order: &Order) -> Vec<PathBuf> {
@@ -38,7 +42,7 @@ pub fn needed_by(order: &Order) -> Vec<PathBuf> {
 pub struct SharedFolders {
     covers: [Cover; 2],
     /// The calls of [`Self::provide`] that the present covers would answer.
-    served: HashSet<Vec<PathBuf>>,
+    served: HashSet<[Vec<PathBuf>; 2]>,
 }
 
 struct Cover {
@@ -48,6 +52,8 @@ struct Cover {
     is_mounted: bool,
     /// The entries of the real folder to which links lead.
     links: BTreeSet<OsString>,
+    /// The paths in the real folder of which it has copies.
+    copies: BTreeSet<PathBuf>,
     /// The links that the warden has made in it. They stay until a task changes anything there.
     made: RefCell<Vec<(PathBuf, Stamp)>>,
 }
@@ -68,6 +74,7 @@ impl Default for SharedFolders {
             is_aside: false,
             is_mounted: false,
             links: BTreeSet::new(),
+            copies: BTreeSet::new(),
             made: RefCell::default(),
         };
         Self { covers: FOLDERS.map(cover), served: HashSet::new() }
@@ -89,27 +96,64 @@ impl SharedFolders {
         Ok(path)
     }
 
-    /// Gives the next run folders of its own, through which the `needed` paths still lead. Where
+    /// Gives the next run folders of its own, through which the paths that it needs still lead. Where
     /// they could not, the machine's folder shows, and is closed to the task.
-    pub fn provide(&mut self, needed: Vec<PathBuf>) -> io::Result<()> {
-        if self.served.contains(&needed) {
+    pub fn provide(&mut self, order: &Order) -> io::Result<()> {
+        let named = order.access.iter().flat_map(|it| it.named.clone()).collect();
+        let paths = [needed_by(order), named];
+        if self.served.contains(&paths) {
             return Ok(());
         }
         let (before, served) = (self.layout(), mem::take(&mut self.served));
         self.withdraw()?;
-        let targets: Vec<_> = needed.iter().flat_map(fs::canonicalize).collect();
+        let (plain, linked): (Vec<_>, Vec<_>) =
+            paths[1].iter().partition(|&it| it.canonicalize().is_ok_and(|real| real == *it));
+        let needed = || paths[0].iter().chain(linked.iter().copied());
+        let targets: Vec<_> = needed().flat_map(fs::canonicalize).collect();
         for cover in &mut self.covers {
-            cover.mount(needed.iter().chain(&targets))?;
+            cover.mount(needed().chain(&targets), &plain)?;
         }
         if self.layout() == before {
             self.served = served;
         }
-        self.served.insert(needed);
+        self.served.insert(paths);
         Ok(())
     }
 
-    fn layout(&self) -> Vec<(&'static Path, BTreeSet<OsString>)> {
-        self.mounted().map(|cover| (cover.folder, cover.links.clone())).collect()
+    fn layout(&self) -> Vec<(&'static Path, BTreeSet<OsString>, BTreeSet<PathBuf>)> {
+        self.mounted().map(|it| (it.folder, it.links.clone(), it.copies.clone())).collect()
+    }
+
+    /// Whether a try has a copy of its own at this path.
+    pub fn is_copy(&self, path: &Path) -> bool {
+        self.mounted()
+            .any(|it| path.strip_prefix(it.folder).is_ok_and(|path| it.copies.contains(path)))
+    }
+
+    /// Call it before each try.
+    pub fn make_copies(&self, mut most_bytes: u64) -> Result<(), Fault> {
+        for cover in self.mounted() {
+            for entry in cover.copies.iter().flat_map(|it| WalkDir::new(cover.aside.join(it))) {
+                // What has gone would be missing by hand too.
+                let Ok((file, entry)) = entry.and_then(|it| Ok((it.metadata()?, it))) else {
+                    continue;
+                };
+                let from = entry.path();
+                let to = cover.folder.join(from.strip_prefix(cover.aside).unwrap_or(from));
+                most_bytes = most_bytes.checked_sub(file.len()).ok_or_else(|| {
+                    Fault::Task(format!(
+                        "a copy of {to:?} exceeds the memory limit; list it in the kind's `readable`"
+                    ))
+                })?;
+                fs::create_dir_all(if file.is_dir() { &to } else { to.parent().unwrap_or(&to) })?;
+                if file.is_file() {
+                    view::as_task(|| fs::copy(from, to))??;
+                } else if file.is_symlink() && !to.is_symlink() {
+                    symlink(from.read_link()?, to)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn withdraw(&mut self) -> io::Result<()> {
@@ -158,7 +202,11 @@ impl Cover {
         self.is_aside
     }
 
-    fn mount<'a>(&mut self, needed: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+    fn mount<'a>(
+        &mut self,
+        needed: impl Iterator<Item = &'a PathBuf>,
+        named: &[&PathBuf],
+    ) -> io::Result<()> {
         let Ok(real) = self.folder.canonicalize() else { return Ok(()) };
         self.links.clear();
         for path in needed {
@@ -170,7 +218,10 @@ impl Cover {
                 self.links.insert(entry.to_owned());
             }
         }
-        if !self.links.is_empty() && !self.set_aside() {
+        let named = named.iter().flat_map(|it| it.strip_prefix(&real));
+        let is_linked = |path: &Path| self.links.iter().any(|it| path.starts_with(it));
+        self.copies = named.filter(|it| !is_linked(it)).map(Into::into).collect();
+        if !(self.links.is_empty() && self.copies.is_empty() || self.set_aside()) {
             return Ok(());
         }
         self.is_mounted = namespaces::mount_memory(self.folder).is_ok();

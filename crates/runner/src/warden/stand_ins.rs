@@ -13,12 +13,12 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::lookups::MAX_LINKS;
 use super::openings::{read_memory, read_path, start_of, write_memory};
 use super::semaphores::is_semaphore;
 use super::sys;
+use crate::view;
 
 /// They lie beside the inputs, where what a run adds is counted and thrown away.
 const FOLDER: &str = "../data/.shared";
@@ -376,15 +376,12 @@ fn lack() -> io::Error {
     io::Error::other(LACK)
 }
 
-/// Makes a call with a task's rights. A warden's capabilities would override the modes of files.
+/// Makes a call with the rights and the mask of a task's process.
 fn as_task<T>(process: &Path, call: impl FnOnce() -> T) -> io::Result<T> {
-    let own = capabilities(None)?;
-    set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..own })?;
     let mask = rustix::process::umask(mask_of(process));
-    let returned = call();
+    let returned = view::as_task(call);
     rustix::process::umask(mask);
-    set_capabilities(None, own)?;
-    Ok(returned)
+    returned
 }
 
 /// Fails if the way there has a link or a special file, which the run can make through a descriptor.

@@ -180,6 +180,7 @@ impl Watch<'_, '_> {
                 others.map(|it| !it.is_empty());
             if ready.any(|it| !it.is_empty()) {
                 self.warden.read_only.renew()?;
+                self.warden.sandbox.granted().map_or(Ok(()), |it| it.ways.check())?;
             }
             self.give_up_if_paused(stood > STANDSTILL)?;
             if stood > STANDSTILL {

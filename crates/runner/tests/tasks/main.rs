@@ -6,6 +6,7 @@ mod commands;
 mod descendants;
 mod disks;
 mod doubts;
+mod grants;
 mod job;
 mod known_issues;
 mod limits;
@@ -92,6 +93,9 @@ fn intercept() -> Option<ExitCode> {
             "sockets" => sandbox::sockets(true).await,
             "sockets-without-network" => sandbox::sockets(false).await,
             "settings" => sandbox::settings().await,
+            "layouts" => grants::layouts(&folder).await,
+            "secret-setting" => grants::secret_setting().await,
+            "gaps" => grants::gaps(&folder).await,
             "quiet" => reuse::quiet(&folder).await,
             "masked" => views::masked(&folder).await,
             "unwatched" => outputs::unwatched(&rig).await,
@@ -197,6 +201,13 @@ fn main() -> ExitCode {
             a_suspendable_run_that_somebody_else_pauses_gives_its_result,
             a_pause_between_two_runs_costs_neither,
             a_run_that_its_node_suspends_gives_its_result,
+        ],
+        grants: [
+            what_is_open_depends_on_neither_layout_nor_words,
+            a_word_opens_no_secret_among_the_settings,
+            a_scratch_path_in_the_command_works_as_by_hand_whatever_is_there,
+            no_run_begins_to_which_a_granted_path_is_closed,
+            a_run_gives_no_result_if_a_granted_path_was_away_for_a_moment,
         ],
         known_issues: [
             without_namespaces_a_task_with_a_device_writes_to_another_process_in_proc,
