@@ -3,22 +3,23 @@
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, pwritev2};
 
-use crate::directory;
 use crate::error::{At, Error, Result};
-use crate::heap::BLOCK_BYTES;
+use crate::heap::{BLOCK_BYTES, Folder};
 
 /// A file being written. It stays open from its first write to its last fsync, because only such
 /// a descriptor is sure to be told of a failed write-back.
 pub struct OpenFile {
     pub number: u64,
+    dir: Folder,
     path: PathBuf,
     file: File,
     is_shared: bool,
@@ -45,8 +46,8 @@ impl OpenFile {
 
     /// Writes and syncs go on succeeding in a file that has been deleted, moved or replaced.
     fn require_name(&self) -> io::Result<()> {
-        let (named, open) = (self.path.metadata(), self.file.metadata()?);
-        if self.is_freed.load(SeqCst) || named?.ino() == open.ino() {
+        let (named, open) = (self.dir.inode(self.number), self.file.metadata()?);
+        if self.is_freed.load(SeqCst) || named? == open.ino() {
             Ok(())
         } else {
             Err(io::Error::other("the file was replaced while it was being written"))
@@ -63,11 +64,22 @@ pub struct Written {
 }
 
 impl Written {
-    pub(crate) fn create(number: u64, path: PathBuf, is_shared: bool) -> Result<Self> {
-        let file = File::create_new(&path).at(&path)?;
+    pub(crate) fn create(dir: &Folder, number: u64, is_shared: bool) -> Result<Self> {
+        let (dir, path) = (dir.clone(), dir.path_of(number));
+        let file = dir.open(number, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).at(&path)?;
         let (new, (is_freed, writes, synced, has_failed)) = (true.into(), Default::default());
-        let file =
-            OpenFile { number, path, file, is_shared, new, is_freed, writes, synced, has_failed };
+        let file = OpenFile {
+            number,
+            dir,
+            path,
+            file,
+            is_shared,
+            new,
+            is_freed,
+            writes,
+            synced,
+            has_failed,
+        };
         Ok(Self { file: Arc::new(file), writes: 0 })
     }
 
@@ -117,14 +129,14 @@ impl Written {
 }
 
 /// Makes all these bytes durable, and the names of their files in `dir` too.
-pub fn sync<'a>(dir: &Path, all: impl IntoIterator<Item = &'a Written>) -> Result<()> {
+pub fn sync<'a>(dir: &Folder, all: impl IntoIterator<Item = &'a Written>) -> Result<()> {
     let mut new = Vec::new();
     for written in all.into_iter().filter(|written| !written.is_durable()) {
         written.sync_bytes()?;
         new.extend(Some(&written.file.new).filter(|new| new.load(SeqCst)));
     }
     if !new.is_empty() {
-        directory::sync(dir)?;
+        dir.sync()?;
         for new in new {
             new.store(false, SeqCst);
         }

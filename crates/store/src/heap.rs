@@ -5,32 +5,28 @@
 //! goes when all of it is free. The newest file is only emptied, until there is a newer one, so that
 //! a start knows which numbers have been used.
 
+mod folder;
+
 use std::collections::BTreeMap;
-use std::fs::{self, DirEntry, File};
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-use std::{io, thread};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::directory;
+pub use self::folder::{Folder, Stat, lengths};
 use crate::durable::{OpenFile, Written};
-use crate::error::{At, Error, Result, is_unreadable};
+use crate::error::{At, Error, Result};
 
 /// A region up to this size goes in the shared file.
 pub const SMALL_BYTES: u64 = 1 << 20;
 /// Bounds what one live item can pin on a file system that cannot punch holes.
 const SHARED_FILE_BYTES: u64 = 64 << 20;
-/// An archive has hundreds of thousands of files, so further threads help to ask for their lengths.
-const LISTING_HELPERS: usize = 3;
-const FILES_A_LOT: usize = 1024;
 pub const BLOCK_BYTES: u64 = 4096;
 /// Every file is accounted for as if it were this long, so a growing file is no special case.
 const ENDLESS: u64 = 1 << 62;
@@ -72,81 +68,6 @@ impl From<Range<Place>> for Span {
     }
 }
 
-pub fn file_path(dir: &Path, file: u64) -> PathBuf {
-    dir.join(format!("{file:012}"))
-}
-
-/// A file's length, and its last times of writing and of any change, in seconds and nanoseconds.
-#[derive(Clone, Copy, Default)]
-pub struct Stat {
-    pub len: u64,
-    pub written: (i64, i64),
-    pub changed: (i64, i64),
-}
-
-impl From<&fs::Metadata> for Stat {
-    fn from(file: &fs::Metadata) -> Self {
-        Self {
-            len: file.len(),
-            written: (file.mtime(), file.mtime_nsec()),
-            changed: (file.ctime(), file.ctime_nsec()),
-        }
-    }
-}
-
-/// The length of each file in a heap's directory, by its number.
-pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
-    stats(dir).map(lengths)
-}
-
-pub fn lengths(files: BTreeMap<u64, Stat>) -> BTreeMap<u64, u64> {
-    files.into_iter().map(|(number, file)| (number, file.len)).collect()
-}
-
-/// Each file in a heap's directory, by its number. One whose length the disk will not
-/// give is endless, so its number stays taken and none of its bytes count as missing.
-pub fn stats(dir: &Path) -> Result<BTreeMap<u64, Stat>> {
-    let entries = Mutex::new(fs::read_dir(dir).at(dir)?);
-    let next_lot = || entries.lock().by_ref().take(FILES_A_LOT).collect::<io::Result<Vec<_>>>();
-    let measure_from = |mut lot: Vec<DirEntry>| -> Result<Vec<_>> {
-        let mut files = Vec::new();
-        while !lot.is_empty() {
-            for entry in lot {
-                files.extend(measure(&entry)?);
-            }
-            lot = next_lot().at(dir)?;
-        }
-        Ok(files)
-    };
-    let (first, help) = (next_lot().at(dir)?, || measure_from(next_lot().at(dir)?));
-    thread::scope(|scope| {
-        let wanted = if first.len() == FILES_A_LOT { LISTING_HELPERS } else { 0 };
-        let start = |_| thread::Builder::new().spawn_scoped(scope, help).ok();
-        let helpers = Vec::from_iter((0..wanted).filter_map(start));
-        let mut files = measure_from(first)?;
-        for helper in helpers {
-            files.extend(helper.join().expect("a panic stops the node")?);
-        }
-        Ok(BTreeMap::from_iter(files))
-    })
-}
-
-/// A heap's file, with its number.
-fn measure(entry: &DirEntry) -> Result<Option<(u64, Stat)>> {
-    let Some(file) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
-        return Ok(None);
-    };
-    match entry.metadata() {
-        // An inspection can race with the node that owns the files.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) if is_unreadable(&error) => {
-            Ok(Some((file, Stat { len: ENDLESS, ..Stat::default() })))
-        }
-        Err(error) => Err(error).at(&entry.path()),
-        Ok(metadata) => Ok(Some((file, Stat::from(&metadata)))),
-    }
-}
-
 /// All of `files` that lies outside the `claimed` spans, in order.
 pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>) -> Vec<Span> {
     let mut claimed = Vec::from_iter(claimed.filter(|span| span.len > 0));
@@ -170,7 +91,7 @@ pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>
 }
 
 pub struct Heap {
-    pub dir: PathBuf,
+    pub dir: Folder,
     /// What bytes must leave free, so that the records can always be written.
     headroom: u64,
     /// What regions have written, and nothing has claimed.
@@ -219,7 +140,7 @@ fn whole_blocks(range: Range<u64>) -> Range<u64> {
 impl Heap {
     /// Everything in `files` but the `claimed` spans becomes garbage.
     pub fn new(
-        dir: PathBuf,
+        dir: Folder,
         headroom: u64,
         files: &BTreeMap<u64, u64>,
         claimed: impl Iterator<Item = Span>,
@@ -244,11 +165,11 @@ impl Heap {
 
     /// How many more bytes the heap would take.
     pub fn room(&self) -> Result<u64> {
-        Ok(directory::available(&self.dir)?.saturating_sub(self.headroom))
+        Ok(self.dir.available()?.saturating_sub(self.headroom))
     }
 
     fn require_room(&self, bytes: u64) -> Result<()> {
-        if self.room()? < bytes { Err(Error::Full(self.dir.clone())) } else { Ok(()) }
+        if self.room()? < bytes { Err(Error::Full(self.dir.path().into())) } else { Ok(()) }
     }
 
     /// Sets aside a place for `len` bytes, or for any number.
@@ -277,7 +198,7 @@ impl Heap {
     fn create(&self, state: &mut State, is_shared: bool) -> Result<Written> {
         let number = state.next_file;
         state.next_file += 1;
-        let written = Written::create(number, file_path(&self.dir, number), is_shared)?;
+        let written = Written::create(&self.dir, number, is_shared)?;
         if let Some((emptied, true)) = state.newest.replace((number, false)) {
             state.garbage.push(Span::of(emptied, 0..ENDLESS));
         }
@@ -348,19 +269,19 @@ impl Heap {
             }
             state.newest.map(|(file, _)| file)
         };
-        let results = holes
-            .iter()
-            .map(|(&file, holes)| punch(&file_path(&self.dir, file), holes, Some(file) == newest));
+        let results =
+            holes.iter().map(|(&file, holes)| punch(&self.dir, file, holes, Some(file) == newest));
         results.fold(Ok(()), Result::and)
     }
 }
 
-fn punch(path: &Path, holes: &RangeSet<u64>, is_newest: bool) -> Result<()> {
+fn punch(dir: &Folder, number: u64, holes: &RangeSet<u64>, is_newest: bool) -> Result<()> {
     let is_free = holes.get(&0) == Some(&(0..ENDLESS));
     if is_free && !is_newest {
-        return directory::remove_if_present(path);
+        return dir.remove_if_present(number);
     }
-    let file = match File::options().write(true).open(path) {
+    let path = &dir.path_of(number);
+    let file = match dir.open(number, OFlags::WRONLY) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         other => other.at(path)?,
     };
@@ -434,16 +355,6 @@ impl Drop for Region {
         self.heap.loose_bytes.fetch_sub(self.written - self.start, SeqCst);
         self.heap.free([Span::of(self.bytes.file.number, self.start..self.end)]);
     }
-}
-
-#[test]
-fn a_listing_that_threads_share_has_every_file() {
-    let dir = tempfile::tempdir().unwrap();
-    let files = BTreeMap::from_iter((0..3 * FILES_A_LOT as u64 + 1).map(|file| (file, file % 7)));
-    for (&file, &len) in &files {
-        File::create(file_path(dir.path(), file)).unwrap().set_len(len).unwrap();
-    }
-    assert_eq!(list(dir.path()).unwrap(), files);
 }
 
 #[test]
