@@ -1,9 +1,10 @@
 //! Telling a folder that has yet to be made from one whose disk is away.
 
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::{fs, io};
 
 /// An empty file that tells a folder which the node has made from a bare mount point.
 const MARKER: &str = ".corvid";
@@ -53,15 +54,18 @@ fn parent_inode(dir: &Path) -> Option<(u64, u64)> {
 }
 
 fn make(dir: &Path) -> io::Result<()> {
-    let made = fs::create_dir(dir).map(|()| open_to_all(dir, 0o755));
+    // Whoever may write in its parent may have put a link in its place since.
+    let open =
+        || File::options().read(true).custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW).open(dir);
+    let made = fs::create_dir(dir).map(|()| _ = open().map(|it| open_to_all(&it, 0o755)));
     made.or_else(|fault| if dir.is_dir() { Ok(()) } else { Err(fault) })
 }
 
 /// Letters are sealed, and other users carry and read them, so the node's umask must not close them.
-pub(super) fn open_to_all(path: &Path, mode: u32) {
+pub(super) fn open_to_all(file: &File, mode: u32) {
     // FAT has no modes. A group's right to write stays.
-    if let Ok(found) = path.metadata() {
-        _ = fs::set_permissions(path, fs::Permissions::from_mode(found.mode() | mode));
+    if let Ok(found) = file.metadata() {
+        _ = file.set_permissions(fs::Permissions::from_mode(found.mode() | mode));
     }
 }
 
