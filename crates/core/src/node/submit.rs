@@ -76,6 +76,7 @@ impl Node {
             return Some(self.plans.outvoted_by(id).unwrap_or(id));
         }
         let known = self.plans.of_same_file(plan, &self.cx.fleet);
+        let known = known.filter(|&id| !self.plans.is_outvoted(id));
         known.min_by_key(|id| programs(&self.plans[id].plan) != programs(plan))
     }
 

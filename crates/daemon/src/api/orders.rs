@@ -121,11 +121,19 @@ pub async fn choose(
     selection: Selection,
     order: &Order,
 ) -> Result<(PlanId, Vec<Range<u32>>, Ordered)> {
-    let take = move |node: &Inspector| view::defined_plan(node, &plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
+    let take = move |node: &Inspector| {
+        let (state, definition) = view::defined_plan(node, &plan)?;
+        Ok((node.replaced(state.id), state, definition))
+    };
     let stopping = matches!(order, Order::Cancel | Order::Retry).then(|| order.clone());
-    let chosen = api.study(true, take, move |(plan, definition), _| {
-        let tasks = select(&definition, &selection)?;
+    let chosen = api.study(true, take, move |(replaced, mut plan, definition), _| {
+        let mut tasks = select(&definition, &selection)?;
+        if !withdraws {
+            // They would pass the order on to successors that the planner could have named.
+            tasks = tasks.iter().flat_map(|it| replaced.gaps(it)).collect();
+            plan = plan.with_heirs(&tasks);
+        }
         let counts = plan.count(&tasks);
         let count = |stage| counts.get(&stage).copied().unwrap_or(0);
         check_followed(&counts)?;

@@ -19,7 +19,7 @@ use corvid_core::plan::{Block, Plan};
 use corvid_core::policy::Limit;
 
 use super::extract::{Posted, Query};
-use super::parts::Part;
+use super::parts::{Part, is_among};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::view::{self, Answer, Peers};
 use super::{Api, orders, repeats};
@@ -75,11 +75,17 @@ pub async fn preview_orders(
     let take = move |node: &Inspector| scope.supplied(node);
     let supposed = api.study(stale, take, move |parts, _| {
         let (mut count, mut states) = (0, Vec::new());
-        for Part { plan: before, .. } in &parts {
+        for Part { plan: before, tasks: standing } in &parts {
             let (mut after, id) = (before.clone(), before.id.to_string());
             for (_, tasks) in shares.iter().filter(|(plan, _)| *plan == id) {
                 let tasks = orders::select(definition(before), tasks)?;
-                let open = before.count(&tasks).into_iter().filter(|it| it.0 != Stage::Accepted);
+                let tasks = tasks.into_iter().flatten().filter(|&it| is_among(standing, it));
+                let tasks = ranges_of(tasks);
+                let open = before
+                    .with_heirs(&tasks)
+                    .count(&tasks)
+                    .into_iter()
+                    .filter(|it| it.0 != Stage::Accepted);
                 count += match &orders[..] {
                     [order @ (Order::Cancel | Order::Retry)] => before.changes(&tasks, order).0,
                     _ => open.map(|(_, count)| count).sum(),

@@ -133,7 +133,7 @@ impl Api {
                 // A repeat that this node does not follow gets the order all the same.
                 let found = orders::choose(self, id.to_string(), Selection::Ranges(tasks), order);
                 let found = found.await.ok().filter(|_| chosen.revised.is_empty());
-                let left = found.map_or(0, |(_, tasks, ordered)| count(&tasks) - ordered.tasks);
+                let left = found.map_or(0, |(.., ordered)| count(&chosen.tasks) - ordered.tasks);
                 chosen.unchanged = chosen.unchanged.min(left);
             }
         }

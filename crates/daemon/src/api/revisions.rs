@@ -160,7 +160,13 @@ impl Api {
         tasks: BTreeMap<PlanId, Vec<Range<u32>>>,
         stale: bool,
     ) -> Result<()> {
-        let take = move |node: &Inspector| Ok((node.ancestry(tasks.keys().copied()), tasks));
+        let take = move |node: &Inspector| {
+            if !stale && tasks.iter().any(|(&plan, tasks)| node.is_any_replaced(plan, tasks)) {
+                let message = "a revision of these tasks has not all reached this node";
+                return Err(refuse(Code::NotHere, message));
+            }
+            Ok((node.ancestry(tasks.keys().copied()), tasks))
+        };
         let checked = self.study(stale, take, move |(ancestry, tasks), _| {
             if let Some(revision) = ancestry.awaited.as_ref().filter(|_| !stale) {
                 return Err(refuse(

@@ -33,6 +33,13 @@ pub enum Stage {
 }
 
 impl Stage {
+    /// A task that has given way to a rival is still to run, until the node has the plan that runs it.
+    pub fn or_of_heir(self, cell: Option<&TaskCell>, has_rival: impl FnOnce() -> bool) -> Self {
+        let heir = cell.filter(|it| self == Self::Cancelled && !it.is_replaced());
+        let is_to_run = heir.and_then(TaskCell::heir).is_some_and(|it| !it.cancelled());
+        if is_to_run && !has_rival() { Self::Waiting } else { self }
+    }
+
     /// Whether it cannot finish unless somebody steps in.
     pub fn is_stopped(self) -> bool {
         matches!(self, Self::Disputed | Self::Failed | Self::Cancelled)

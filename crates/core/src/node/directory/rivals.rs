@@ -5,6 +5,9 @@
 //!
 //! A repeat that is made again to read newer results is a rival of a later *round*. It outvotes the earlier
 //! ones at once, but only until a witness turns out to have voted for one. Then the votes decide as ever.
+//!
+//! All plans of one file and the same witnesses form one *class*, whatever has become of each. So nothing
+//! here depends on the order in which a node heard of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,29 +23,95 @@ use crate::plan::Plan;
 
 #[derive(Debug, Default)]
 pub struct Rivals {
-    pub of: BTreeMap<PlanId, BTreeSet<PlanId>>,
+    /// None has fewer than two members.
+    classes: Vec<Class>,
+    /// The place of each member's class.
+    places: BTreeMap<PlanId, usize>,
     /// Those that have an accepted result.
-    pub carried: BTreeSet<PlanId>,
-    /// For each repeat that has a rival of a later round, the latest such.
-    pub superseded: BTreeMap<PlanId, PlanId>,
+    carried: BTreeSet<PlanId>,
     /// Those that have a vote for a result.
     pub backed: BTreeSet<PlanId>,
     /// For each misseated plan, the right one. That has no rival in it.
     pub reseated: BTreeMap<PlanId, PlanId>,
 }
 
+#[derive(Debug, Default)]
+struct Class {
+    rounds: BTreeMap<PlanId, u32>,
+    /// The last round, with its greatest id.
+    last: Option<(u32, PlanId)>,
+    /// The greatest id that is carried.
+    winner: Option<PlanId>,
+}
+
+impl Rivals {
+    fn class(&self, plan: PlanId) -> Option<&Class> {
+        Some(&self.classes[*self.places.get(&plan)?])
+    }
+
+    pub fn carry(&mut self, plan: PlanId) {
+        self.carried.insert(plan);
+        if let Some(&place) = self.places.get(&plan) {
+            let winner = &mut self.classes[place].winner;
+            *winner = Some(plan).max(*winner);
+        }
+    }
+
+    /// Whether these rivals differ in what they read. To a planner they are then one repeat.
+    fn are_rounds(&self, one: PlanId, other: PlanId) -> bool {
+        self.class(one).is_some_and(|class| {
+            class.rounds.get(&other).is_some_and(|&round| round > 0 || class.rounds[&one] > 0)
+        })
+    }
+}
+
 impl Directory {
-    /// The known plans that were made of the same file as this one.
+    /// The known plans that were made of the same file as this one, outvoted or not.
     pub fn of_same_file(&self, plan: &Plan, fleet: &Fleet) -> impl Iterator<Item = PlanId> {
         let makers = (plan.task_count() > 0).then(|| self.makers(&plan.name(0)));
-        self.named(&plan.def().name).filter(move |id| {
+        let mut verdicts = BTreeMap::new();
+        self.namesakes_of(&plan.def().name).filter(move |id| {
+            let is_same = || self.get(id).is_some_and(|it| it.plan.is_same_file(plan, fleet));
+            // One member answers for its class.
             makers.as_ref().is_none_or(|makers| makers.contains(id))
-                && self.get(id).is_some_and(|known| known.plan.is_same_file(plan, fleet))
+                && match self.rivals.places.get(id) {
+                    Some(&place) => *verdicts.entry(place).or_insert_with(is_same),
+                    None => is_same(),
+                }
         })
     }
 
+    /// Takes all members of a class, and gives those that were not known to be.
+    pub fn note_class(&mut self, members: &[PlanId]) -> Vec<PlanId> {
+        let new = members.iter().copied().filter(|it| !self.rivals.places.contains_key(it));
+        let new = Vec::from_iter(new.filter(|_| members.len() > 1));
+        let rounds = Vec::from_iter(new.iter().map(|&it| (it, self[&it].plan.def().round())));
+        let Rivals { classes, places, carried, .. } = &mut self.rivals;
+        let place = members.iter().find_map(|it| places.get(it).copied()).unwrap_or(classes.len());
+        for (id, round) in rounds {
+            classes.resize_with(classes.len().max(place + 1), Class::default);
+            let Class { rounds, last, winner } = &mut classes[place];
+            rounds.insert(id, round);
+            *last = Some((round, id)).max(*last);
+            *winner = carried.get(&id).copied().max(*winner);
+            places.insert(id, place);
+        }
+        new
+    }
+
     pub fn rivals(&self, plan: PlanId) -> impl Iterator<Item = PlanId> {
-        self.rivals.of.get(&plan).into_iter().flatten().copied()
+        let members = self.rivals.class(plan).into_iter().flat_map(|it| it.rounds.keys());
+        members.copied().filter(move |&it| it != plan)
+    }
+
+    /// The other plans of a repeat that was made again.
+    pub fn other_rounds(&self, plan: PlanId) -> impl Iterator<Item = PlanId> {
+        self.rivals(plan).filter(move |&it| self.rivals.are_rounds(plan, it))
+    }
+
+    /// The plan itself, unless it is a repeat that has given way to another round.
+    pub fn as_remade(&self, plan: PlanId) -> PlanId {
+        self.outvoted_by(plan).filter(|&it| self.rivals.are_rounds(plan, it)).unwrap_or(plan)
     }
 
     /// A result can come before its plan, and is judged again when that does.
@@ -60,13 +129,18 @@ impl Directory {
         self.rivals.carried.contains(&plan)
     }
 
+    /// The member of its class to which the plan gives way, or else the plan that reseats it.
     pub fn outvoted_by(&self, plan: PlanId) -> Option<PlanId> {
-        let winner = self.rivals(plan).find(|&it| self.is_carried(it) && !self.is_carried(plan));
-        winner.or_else(|| self.rivals.reseated.get(&plan).or(self.superseded_by(plan)).copied())
+        let winner = self.rivals.class(plan).and_then(|it| it.winner);
+        let winner = winner.filter(|_| !self.is_carried(plan));
+        winner.or_else(|| self.rivals.reseated.get(&plan).copied().or(self.superseded_by(plan)))
     }
 
-    pub fn superseded_by(&self, plan: PlanId) -> Option<&PlanId> {
-        self.rivals.superseded.get(&plan).filter(|_| !self.rivals.backed.contains(&plan))
+    /// The last round of a repeat, if this is an earlier one that has no vote.
+    pub fn superseded_by(&self, plan: PlanId) -> Option<PlanId> {
+        let class = self.rivals.class(plan).filter(|_| !self.rivals.backed.contains(&plan))?;
+        let (round, last) = class.last?;
+        (class.rounds[&plan] < round).then_some(last)
     }
 
     /// Whether a witness is known to have voted for a result of the plan.
@@ -78,8 +152,13 @@ impl Directory {
         self.outvoted_by(plan).is_some()
     }
 
+    /// Whether it is outvoted by a plan that a planner tells apart from it, so that it takes no orders.
+    pub fn has_lost(&self, plan: PlanId) -> bool {
+        self.is_outvoted(plan) && self.as_remade(plan) == plan
+    }
+
     pub fn outvoted_rivals(&self) -> BTreeSet<PlanId> {
-        self.rivals.of.keys().copied().filter(|&it| self.is_outvoted(it)).collect()
+        self.rivals.places.keys().copied().filter(|&it| self.is_outvoted(it)).collect()
     }
 
     /// It grows whenever those may have changed, other than by a new plan.
@@ -105,9 +184,13 @@ impl Directory {
         self.rivals(plan).any(|it| !self.is_outvoted(it))
     }
 
-    /// The plans that the name means.
+    /// The plans that the name means. A mere header beside a repeat is taken for another round of that.
     pub fn named(&self, name: &str) -> impl Iterator<Item = PlanId> {
-        self.namesakes_of(name).filter(|&plan| !self.is_outvoted(plan))
+        let is_repeat = |id| self.get(&id).is_some_and(|it| it.plan.def().repeat().is_some());
+        self.namesakes_of(name).filter(move |&plan| match self.contains_key(&plan) {
+            true => !self.is_outvoted(plan),
+            false => !self.namesakes_of(name).any(is_repeat),
+        })
     }
 
     /// Until the handover is complete, a plan may yet turn out to be listed.

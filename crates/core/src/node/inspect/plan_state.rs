@@ -39,6 +39,10 @@ pub struct PlanState {
     /// It can come later than the header.
     pub definition: Option<Arc<Plan>>,
     untimed_late: u32,
+    /// This node knows the plan that stands in its place.
+    is_outvoted: bool,
+    /// It takes no orders, since that plan is not just another round of it.
+    has_lost: bool,
     /// By number.
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
@@ -184,6 +188,8 @@ impl Inspector<'_> {
             homes: Vec::new(),
             definition: Some(plan),
             untimed_late: 0,
+            is_outvoted: false,
+            has_lost: false,
             batches: BatchId::covering(id, 0..tasks).map(untouched).collect(),
             base: None,
             chances: self.chances.clone(),
@@ -255,6 +261,8 @@ impl Inspector<'_> {
             homes,
             definition: None,
             untimed_late: ledger.untimed_late_tasks(id),
+            is_outvoted: self.node.plans.is_outvoted(id),
+            has_lost: self.node.plans.has_lost(id),
             batches,
             base: self.base(id).cloned(),
             chances,
@@ -305,6 +313,7 @@ impl PlanState {
                 tasks.step_by(step).map(move |index| {
                     let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
                     let stage = self.chances.stage(Case { block, base }, cell);
+                    let stage = stage.or_of_heir(cell, || self.is_outvoted);
                     (index..index + step as u32, cell, stage.among(|| self.has_lost_witnesses))
                 })
             })
@@ -326,11 +335,30 @@ impl PlanState {
             }
             (stopped, marked)
         };
-        let mut later = self.clone();
-        later.suppose(tasks, order);
-        let (before, after) = (counts(self), counts(&later));
+        let mut plan = self.with_heirs(tasks);
+        let before = counts(&plan);
+        plan.suppose(tasks, order);
+        let after = counts(&plan);
         let (less, more) = if *order == Order::Retry { (after, before) } else { (before, after) };
         (more.0.saturating_sub(less.0), more.1.saturating_sub(less.1))
+    }
+
+    /// As an order finds these tasks: each that has given way passes it on to its heir.
+    pub fn with_heirs(&self, tasks: &[Range<u32>]) -> Self {
+        let mut state = self.clone();
+        for (batch, tasks) in tasks.iter().flat_map(|it| BatchId::covering(self.id, it.clone())) {
+            let Some(runs) = state.batches.get_mut(&batch.number) else { continue };
+            let mut heirs = Runs::default();
+            for (tasks, cell) in runs.within(tasks).filter(|_| !self.has_lost) {
+                if let Some(heir) = cell.heir() {
+                    heirs.push(tasks, Shared::new(heir));
+                }
+            }
+            if !heirs.is_empty() {
+                Arc::make_mut(runs).overlay(&heirs);
+            }
+        }
+        state
     }
 
     /// As it would be after an order for these tasks. Nothing is ordered.

@@ -32,8 +32,7 @@ impl Inspector<'_> {
 
     /// The plan itself, unless it is a repeat that has given way to one that reads other results.
     pub fn as_remade(&self, id: PlanId) -> PlanId {
-        let is_renewed = |id| self.plan(id).is_some_and(|it| it.def().renewal().is_some());
-        self.node.plans.outvoted_by(id).filter(|&it| is_renewed(it) || is_renewed(id)).unwrap_or(id)
+        self.node.plans.as_remade(id)
     }
 
     /// Refuses to tell which repeat of this standing plan is under way by a clock that is in doubt.

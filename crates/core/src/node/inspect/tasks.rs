@@ -108,6 +108,7 @@ impl<'a> Inspector<'a> {
 
     pub fn stage(&self, task: TaskId) -> Stage {
         let stage = self.chances.stage(self.case(task), self.cell(task));
+        let stage = stage.or_of_heir(self.cell(task), || self.node.plans.is_outvoted(task.plan));
         stage.among(|| self.has_lost_witnesses(task.plan))
     }
 

@@ -182,8 +182,8 @@ impl PlansMut<'_> {
         Ok(())
     }
 
-    /// Carries a planner's choice of this node over from one repeat of a standing plan to the next,
-    /// unless a planner has chosen another for that since.
+    /// Carries a planner's choice of this node over from one repeat of a standing plan to the next, or to
+    /// the rival that has won, unless a planner has chosen another for that since.
     pub(super) fn follow_on_as_home(&mut self, plan: PlanId, next: PlanId) {
         let choice = |plan| {
             let takeovers = self.cx.ledger.takeovers(plan);

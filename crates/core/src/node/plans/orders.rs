@@ -22,7 +22,11 @@ impl PlansMut<'_> {
     ) -> Result<(), Refusal> {
         self.check_order(plan, tasks, order)?;
         let id = self.next_order_id();
-        let id = if self.plans.is_contested(plan) { id.for_one_rival() } else { id };
+        let id = if self.plans.is_contested(self.plans.as_remade(plan)) {
+            id.for_one_rival()
+        } else {
+            id
+        };
         self.give(plan, tasks, order, id, self.cx.mission_time());
         self.extend_to_copies(plan, tasks, order);
         self.cx.push_soon();
@@ -88,6 +92,9 @@ impl PlansMut<'_> {
         if *order == Order::Retry {
             self.confirm_replacements(plan);
         }
+        if self.plans.has_lost(plan) && !matches!(order, Order::Withdraw { .. }) {
+            return;
+        }
         for tasks in tasks {
             self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, id, at));
         }
@@ -114,9 +121,12 @@ impl PlansMut<'_> {
 
 /// An order outranks those that this node knows of. Of a cancel and a retry that are given apart, the
 /// retry holds. Of two other orders, the later does.
+///
+/// A task that has given way keeps the order for its [heir](TaskCell::heir), whose plan may come much later.
 pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Option<TaskCell> {
-    fn next<T>(known: Option<(u32, T)>, at: Millis, value: T) -> Option<(u32, T)> {
-        Some((hybrid_timestamp(known.map(|(revision, _)| revision), at), value))
+    fn next<T>(known: Option<(u32, T)>, cell: &TaskCell, at: Millis, value: T) -> Option<(u32, T)> {
+        let replaced = cell.orders.as_ref().and_then(|it| it.stops.replaced_at());
+        Some((hybrid_timestamp(known.map(|(revision, _)| revision).max(replaced), at), value))
     }
     let known = cell.orders.as_deref().cloned().unwrap_or_default();
     let (mut orders, mut fact) = (Orders::default(), TaskCell::default());
@@ -127,15 +137,17 @@ pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Optio
             let copies_from = Withdrawal::NO_COPIES;
             orders.withdrawn = Some(Withdrawal { revision, reason, successor, copies_from });
         }
-        _ if !cell.takes_orders() => return None,
+        _ if cell.closed && !cell.is_replaced() => return None,
         Order::Cancel => orders.stops = Stops::cancel(id, known.stops.standing_retries()),
         Order::Retry => {
             orders.stops = Stops::retry(id, known.stops.standing_cancels());
-            orders.round = cell.round().retried_at(at);
-            fact.runs = cell.failures().filter_map(Run::retried).collect();
+            if cell.takes_orders() {
+                orders.round = cell.round().retried_at(at);
+                fact.runs = cell.failures().filter_map(Run::retried).collect();
+            }
         }
-        Order::Priority(priority) => orders.priority = next(known.priority, at, *priority),
-        Order::Deadline(deadline) => orders.deadline = next(known.deadline, at, *deadline),
+        Order::Priority(priority) => orders.priority = next(known.priority, cell, at, *priority),
+        Order::Deadline(deadline) => orders.deadline = next(known.deadline, cell, at, *deadline),
     }
     Some(TaskCell { orders: Some(Box::new(orders)), ..fact })
 }

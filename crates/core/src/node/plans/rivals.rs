@@ -17,28 +17,20 @@ impl PlansMut<'_> {
     pub(super) fn note_rivals(&mut self, id: PlanId) {
         let Some(known) = self.plans.get(&id) else { return };
         // Nothing keeps different witnesses from accepting both.
-        let is_rival =
-            |it: &PlanId| *it != id && self.plans[it].header.witnesses == known.header.witnesses;
-        let (rivals, others): (Vec<_>, Vec<_>) =
-            self.plans.of_same_file(&known.plan, &self.cx.fleet).partition(is_rival);
+        let is_member = |it: &PlanId| self.plans[it].header.witnesses == known.header.witnesses;
+        let (members, others): (Vec<_>, Vec<_>) =
+            self.plans.of_same_file(&known.plan, &self.cx.fleet).partition(is_member);
         for other in others {
             self.note_if_reseated(other);
         }
-        for rival in rivals {
-            for (one, other) in [(id, rival), (rival, id)] {
-                self.plans.rivals.of.entry(one).or_default().insert(other);
-                self.note_carried(one, 0..self.plans[&one].header.tasks);
-                self.note_round(one, other);
-            }
+        let before = Vec::from_iter(members.iter().map(|&it| self.plans.outvoted_by(it)));
+        for new in self.plans.note_class(&members) {
+            self.note_carried(new, 0..self.plans[&new].header.tasks);
         }
-    }
-
-    fn note_round(&mut self, plan: PlanId, rival: PlanId) {
-        let rank = |id: PlanId| (self.plans[&id].plan.def().round(), id);
-        let known = self.plans.rivals.superseded.get(&plan).copied();
-        if rank(plan).0 < rank(rival).0 && known.map(rank) < Some(rank(rival)) {
-            self.plans.rivals.superseded.insert(plan, rival);
-            self.review_whole(plan);
+        for (member, before) in members.into_iter().zip(before) {
+            if self.plans.outvoted_by(member) != before {
+                self.review_whole(member);
+            }
         }
     }
 
@@ -61,15 +53,16 @@ impl PlansMut<'_> {
         if !self.plans.rivals.backed.contains(&plan)
             && self.cx.ledger.tasks(plan, tasks.clone()).any(|(_, cell)| is_backed(cell))
         {
+            let was_superseded = self.plans.superseded_by(plan).is_some();
             self.plans.rivals.backed.insert(plan);
-            if self.plans.rivals.superseded.contains_key(&plan) {
+            if was_superseded {
                 self.review_whole(plan);
             }
         }
         if self.plans.is_carried(plan) || !self.cx.ledger.tasks(plan, tasks).any(|it| it.1.closed) {
             return;
         }
-        self.plans.rivals.carried.insert(plan);
+        self.plans.rivals.carry(plan);
         for id in Vec::from_iter(self.plans.rivals(plan).chain([plan])) {
             self.review_whole(id);
         }
@@ -166,7 +159,8 @@ impl PlansMut<'_> {
                 replaced.start.max(tasks.start)..replaced.end.min(tasks.end),
             );
         }
-        // The repeats of one standing plan have their homes from the repeat before.
+        self.follow_on_as_home(plan, winner);
+        // The repeats of one standing plan have their other homes from the repeat before.
         let is_later = self.plans[&plan].plan.def().repeat().is_some_and(|it| it.number > it.first);
         let standing = |id| self.plans[&id].plan.def().repeat().map(|it| it.standing);
         if self.plans[&plan].header.homes.contains(&self.cx.me)

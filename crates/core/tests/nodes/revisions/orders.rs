@@ -153,3 +153,57 @@ fn a_retry_that_crosses_a_revision_of_an_earlier_release_revives_no_replaced_tas
     assert_ne!(latest(&bench, plan)[0].task.plan, plan);
     assert_eq!(stages(&bench, TaskId { plan, index: 0 }), [Stage::Cancelled; NODES]);
 }
+
+/// Node 1 has the tokens that a revision has replaced, and nothing else of it.
+fn behind_a_revision() -> (Bench, PlanId) {
+    let mut bench = Bench::new();
+    let plan = bench.submit(0, &waiting("1"));
+    meet(&mut bench);
+    revise(&mut bench, 0, plan, waiting("2")).unwrap();
+    bench.wait(MINUTE);
+    let batch = BatchId { plan, number: 0 };
+    let tokens = Shard::Tasks(bench.hosts[0].node.ledger().batch(batch).unwrap().clone());
+    let (record, mut disk) =
+        (Record::Shard(ShardKey::Tasks(batch), tokens), bench.hosts[1].disk.clone());
+    disk.insert(record.key(), record);
+    bench.restart(1, disk);
+    (bench, plan)
+}
+
+#[test]
+fn orders_reach_a_revision_of_which_only_the_tokens_have_come() {
+    for is_retried in [false, true] {
+        let (mut bench, plan) = behind_a_revision();
+        let changes = |bench: &Bench, order| {
+            let state = bench.hosts[1].node.inspect(0).plan_state(plan).unwrap();
+            state.changes(&[state.all()], &order)
+        };
+        assert_eq!(changes(&bench, Order::Cancel), (1, 0));
+        order(&mut bench, 1, plan, Order::Cancel);
+        order(&mut bench, 1, plan, Order::Priority(9));
+        assert_eq!([Order::Cancel, Order::Retry].map(|it| changes(&bench, it).0), [0, 1]);
+        if is_retried {
+            order(&mut bench, 1, plan, Order::Retry);
+        }
+        meet(&mut bench);
+        let task = latest(&bench, plan)[0].task;
+        let stage = if is_retried { Stage::Waiting } else { Stage::Cancelled };
+        assert_eq!(stages(&bench, task), [stage; NODES]);
+        assert_eq!(stages(&bench, TaskId { plan, index: 0 }), [Stage::Cancelled; NODES]);
+        let orders = bench.hosts[2].node.ledger().task(task).unwrap().orders.clone();
+        assert_eq!(orders.unwrap().priority.unwrap().1, 9);
+    }
+}
+
+#[test]
+fn replaced_tasks_do_not_pass_for_the_latest_while_their_revision_is_on_its_way() {
+    let (mut bench, plan) = behind_a_revision();
+    let is_awaited = |it: &Bench| {
+        let node = it.hosts[1].node.inspect(0);
+        let latest = node.kin(plan, None).unwrap().latest_by_plan().unwrap();
+        latest.iter().any(|(&plan, tasks)| node.is_any_replaced(plan, tasks))
+    };
+    assert!(is_awaited(&bench));
+    meet(&mut bench);
+    assert!(!is_awaited(&bench));
+}

@@ -1,5 +1,7 @@
 //! The input of a standing plan is revised or redone.
 
+mod rounds;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

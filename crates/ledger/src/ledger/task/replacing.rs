@@ -41,6 +41,17 @@ impl TaskCell {
         Self::default().replacement().filter(|_| !has_orders || may_get_none)
     }
 
+    /// If it has given way to a revision or a rival, how the task in its place begins.
+    pub fn heir(&self) -> Option<Self> {
+        if self.is_replaced() {
+            return Some(self.bequest().unwrap_or_default());
+        }
+        let orders = self.orders.as_ref().filter(|it| !self.closed && it.stops.is_outvoted())?;
+        let Orders { ref stops, priority, deadline, .. } = **orders;
+        let stops = stops.of_planners();
+        Some(Self::of_orders(Orders { stops, priority, deadline, ..Orders::default() }))
+    }
+
     /// The orders that its successor should get, if it is replaced and has any.
     pub fn bequest(&self) -> Option<Self> {
         let orders = self.orders.as_ref()?;

@@ -1,6 +1,7 @@
 //! Whether tasks that nothing is known to replace may pass for the latest of their names.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::ids::{PlanId, TaskId};
@@ -29,6 +30,12 @@ impl Ancestry {
 impl Inspector<'_> {
     pub fn ancestry(&self, of: impl Iterator<Item = PlanId>) -> Ancestry {
         Ancestry { taint: self.taint().clone(), awaited: self.awaited_revision(of).map(Into::into) }
+    }
+
+    /// Whether a revision has replaced any of these tasks. Their tokens can say so before it comes.
+    pub fn is_any_replaced(&self, plan: PlanId, tasks: &[Range<u32>]) -> bool {
+        let mut cells = tasks.iter().flat_map(|it| self.node.cx.ledger.tasks(plan, it.clone()));
+        cells.any(|(_, cell)| cell.is_replaced())
     }
 
     fn awaited_revision(&self, of: impl Iterator<Item = PlanId>) -> Option<&str> {
