@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, PackId, PlanId, StartId};
 use corvid_core::io::Notice;
+use corvid_core::ledger::trust::Ruling;
 use corvid_core::ledger::undoing::OrderId;
 use corvid_core::node::TokenSnapshot;
 use corvid_core::pack::SharedManifest;
@@ -88,6 +89,8 @@ pub enum Evidence {
     Drift { ppm: f64 },
     /// Some of the node's runs give wrong bytes for this long.
     WrongResults { lasting: Millis },
+    /// The node is about to be given an operator's word on this one.
+    Ruled(NodeId, Ruling),
     /// The node has been in contact with a peer for [`AGREEMENT_TIME`] at [`AGREEMENT_BPS`] or
     /// more, and both were running throughout. Report it for one of the two only.
     Contact(Box<Contact>),

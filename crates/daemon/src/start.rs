@@ -276,7 +276,7 @@ fn start_node(
         _ => None,
     }));
     let mut node = Node::start(boot, policy, records);
-    node.note_processor(crate::processor::number());
+    node.note_host(crate::processor::number(), crate::processor::release());
     for (pack, to_come) in partials {
         node.note_progress(pack, to_come);
     }

@@ -33,6 +33,8 @@ pub struct Options {
     pub stamps: Vec<(String, Stamp)>,
     /// By the name of a node whose processor is not number 0.
     pub processors: BTreeMap<String, u32>,
+    /// A node that starts at this time or later runs another release.
+    pub upgraded_at: Option<Millis>,
     pub mishaps: Mishaps,
     /// Every longer letter is lost, as where datagrams are lost in bursts.
     pub longest_surviving_letter: u64,
@@ -102,6 +104,7 @@ impl Default for Options {
             varying: BTreeMap::new(),
             stamps: Vec::new(),
             processors: BTreeMap::new(),
+            upgraded_at: None,
             mishaps: Mishaps::default(),
             longest_surviving_letter: u64::MAX,
             allowance: None,

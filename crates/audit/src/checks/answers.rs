@@ -32,6 +32,8 @@ struct Verdict {
     /// The accepted hash, or failing that the right one.
     hash: Option<Hash>,
     taint: Taint,
+    /// The accepted bytes are not those that its inputs give.
+    is_wrong: bool,
     /// A seal's list may have left out what it is built on.
     may_be_void: bool,
 }
@@ -92,6 +94,7 @@ impl AnswerCheck {
             Source::Raw(Raw { hash, node, at, seal }) => Verdict {
                 hash: Some(hash),
                 taint: Taint::None,
+                is_wrong: false,
                 may_be_void: seal.is_some_and(|seal| seal.may_leave_out(node, at, disk_losses)),
             },
             Source::Task(input) => self.verdicts[input],
@@ -145,7 +148,18 @@ impl AnswerCheck {
         }
         // With no acceptance on record, a suspect run leaves it open what dependents were built on.
         let assumed = right.filter(|_| !self.suspects.contains_key(&task));
-        self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint, may_be_void };
+        let is_wrong = accepted.zip(right).is_some_and(|(accepted, right)| accepted != right);
+        self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint, is_wrong, may_be_void };
+    }
+
+    /// Ask once it has been judged.
+    pub fn is_wrong(&self, task: Task) -> bool {
+        self.verdicts[task].is_wrong
+    }
+
+    /// Whether it ran on a node under the fault.
+    pub fn is_suspect(&self, task: Task) -> bool {
+        self.suspects.contains_key(&task)
     }
 
     fn right_answer(

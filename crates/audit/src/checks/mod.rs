@@ -5,6 +5,7 @@ pub mod agreement;
 pub mod answers;
 pub mod blame;
 pub mod derived;
+pub mod distrust;
 pub mod holds;
 pub mod lease;
 pub mod raw;

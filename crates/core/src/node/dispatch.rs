@@ -156,7 +156,10 @@ impl Node {
             }
             ShardKey::Late(_) | ShardKey::Deeds(_) | ShardKey::Throttles(_) => {}
             ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
-            ShardKey::Posts(batch) => self.acceptance_mut().review_posts(batch.plan, batch.tasks()),
+            ShardKey::Posts(batch) => {
+                self.acceptance_mut().review_posts(batch.plan, batch.tasks());
+                self.work_mut().redoubt(batch.plan, batch.tasks());
+            }
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Destroyed => self.acceptance_mut().review_all_panels(),
             ShardKey::Handover => {
@@ -201,6 +204,7 @@ impl Node {
         self.plans_mut().review_bids(plan, tasks.clone());
         self.plans_mut().note_stranded(plan, tasks.clone());
         self.work_mut().weigh_failures(plan, tasks.clone());
+        self.work_mut().redoubt(plan, tasks.clone());
         self.work_mut().review_duties(plan, tasks);
     }
 }

@@ -114,9 +114,10 @@ impl Node {
         self.transport_mut().tell_sureness();
     }
 
-    /// Call at each start with a number that only nodes share whose processors compute alike.
-    pub fn note_processor(&mut self, processor: u32) {
-        self.work_mut().note_processor(processor);
+    /// Call at each start with a number that only nodes share whose processors compute alike, and one
+    /// that only those share which run the same release.
+    pub fn note_host(&mut self, processor: u32, release: u32) {
+        self.work_mut().note_host(processor, release);
     }
 
     pub fn handle(&mut self, now: Millis, event: Event) {

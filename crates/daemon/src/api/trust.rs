@@ -75,7 +75,7 @@ pub fn varying(node: &Inspector) -> Vec<Varying> {
         let by_processor = how == Variation::Processors;
         let between = match how {
             Variation::Runs(_) | Variation::Data(_) => "runs".into(),
-            Variation::Processors => "processors or thread counts".into(),
+            Variation::Processors => "processors".into(),
             Variation::Host(id) => {
                 format!("{}, which may be faulty, and other nodes", view::node_name(node, id))
             }

@@ -81,7 +81,7 @@ pub struct Tally {
     pub agreed: u16,
     pub wavered: u16,
     pub contradicted: u16,
-    /// Checks whose runs were unsure and differed from each other, which a failed write may explain.
+    /// Checks that differed in an unsure run, which a failed write may explain.
     pub unclear: u16,
     /// The agreements since the last difference.
     pub calm: u16,
@@ -100,6 +100,8 @@ pub enum Outcome {
     Wavered,
     /// They agreed with each other, and not with the result that was made at this time.
     Contradicted(Millis),
+    /// An unsure run differed.
+    Unclear,
 }
 
 /// `name`, or `name@version`.
@@ -116,7 +118,7 @@ impl Tally {
     }
 
     pub fn count(self) -> u32 {
-        u32::from(self.agreed) + self.differed()
+        u32::from(self.agreed) + u32::from(self.unclear) + self.differed()
     }
 
     fn is_open(self) -> bool {
@@ -125,17 +127,24 @@ impl Tally {
 
     /// What counts once the maker has so many pardons. The checker's wavering was not forgiven.
     fn after(self, pardons: u32) -> Option<Self> {
-        let Self { agreed, wavered, calm, .. } = self;
+        let Self { agreed, wavered, unclear, calm, .. } = self;
         match self.pardons == pardons {
             true => Some(self),
-            false => {
-                (wavered > 0).then(|| Self { pardons, agreed, wavered, calm, ..Self::default() })
-            }
+            false => (wavered > 0).then(|| Self {
+                pardons,
+                agreed,
+                wavered,
+                unclear,
+                calm,
+                ..Self::default()
+            }),
         }
     }
 
     fn halve(&mut self, times: u32) {
-        for count in [&mut self.agreed, &mut self.wavered, &mut self.contradicted] {
+        for count in
+            [&mut self.agreed, &mut self.wavered, &mut self.contradicted, &mut self.unclear]
+        {
             *count = count.checked_shr(times).unwrap_or(0);
         }
         self.earliest = self.earliest.filter(|_| self.contradicted > 0);
@@ -164,7 +173,7 @@ impl Sheet {
                 tally.unmatched.take_if(|it| made <= *it);
             }
         }
-        if !agrees && !self.tallies.values().any(|it| it.is_open()) {
+        if !agrees && outcome != Outcome::Unclear && !self.tallies.values().any(|it| it.is_open()) {
             self.count_from(now.max(self.from));
         }
         if self.tallies.len() >= MOST_MAKERS && !self.tallies.contains_key(&maker) {
@@ -175,10 +184,13 @@ impl Sheet {
         if tally.count() >= u32::from(u16::MAX) {
             tally.halve(1);
         }
-        tally.calm = if agrees { tally.calm.saturating_add(1) } else { 0 };
+        // A question must end, also where runs are unsure.
+        let is_calm = agrees || outcome == Outcome::Unclear;
+        tally.calm = if is_calm { tally.calm.saturating_add(1) } else { 0 };
         match outcome {
             Outcome::Agreed(_) => tally.agreed += 1,
             Outcome::Wavered => tally.wavered += 1,
+            Outcome::Unclear => tally.unclear += 1,
             Outcome::Contradicted(made) => {
                 tally.contradicted += 1;
                 tally.earliest = Some(tally.earliest.map_or(made, |known| known.min(made)));
@@ -194,15 +206,31 @@ impl Sheet {
 }
 
 impl Card {
-    /// Makes room for it if need be.
+    /// Makes room for it if need be, and then takes over the count of the one that goes.
     pub fn sheet(&mut self, kind: String, now: Millis) -> &mut Sheet {
-        if self.kinds.len() >= MOST_KINDS && !self.kinds.contains_key(&kind) {
-            let oldest = self.kinds.iter().min_by_key(|(_, it)| it.used).map(|it| it.0.clone());
-            self.kinds.remove(&oldest.unwrap_or_default());
-        }
-        let sheet = self.kinds.entry(kind).or_default();
+        let gone = self.sheet_in_the_way(&kind).and_then(|it| self.kinds.remove(&it));
+        let unchecked = gone.map_or(0, |it| it.unchecked);
+        let sheet = self.kinds.entry(kind).or_insert(Sheet { unchecked, ..Sheet::default() });
         sheet.used = now;
         sheet
+    }
+
+    /// The one that is least worth keeping, if the kind has none and the card is full.
+    fn sheet_in_the_way(&self, kind: &str) -> Option<String> {
+        let is_full = self.kinds.len() >= MOST_KINDS && !self.kinds.contains_key(kind);
+        let all = is_full.then_some(&self.kinds)?.iter();
+        Some(all.min_by_key(|(_, it)| (it.has_differed(), it.used))?.0.clone())
+    }
+
+    /// Counts a run of the node's own, and tells whether it is the one in `share` to check. A kind for
+    /// which the card has no room is counted on another's sheet.
+    pub fn draws(&mut self, kind: String, share: u8, now: Millis) -> bool {
+        let sheet = match self.sheet_in_the_way(&kind) {
+            Some(other) => self.kinds.entry(other).or_default(),
+            None => self.sheet(kind, now),
+        };
+        sheet.unchecked = sheet.unchecked.saturating_add(1) % share;
+        sheet.unchecked == 0
     }
 
     pub fn has_differed(&self) -> bool {

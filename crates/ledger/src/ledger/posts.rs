@@ -107,9 +107,19 @@ impl Ledger {
         self.posts_among(task.plan, task.alone()).map(|&(_, post)| post)
     }
 
-    /// Those of these tasks that have any.
+    /// Those of these tasks that have any which bear on comparisons.
     pub fn posted_tasks(&self, plan: PlanId, tasks: Range<u32>) -> BTreeSet<TaskId> {
-        self.posts_among(plan, tasks).map(|&(index, _)| TaskId { plan, index }).collect()
+        let posts = self.posts_among(plan, tasks).filter(|it| !matches!(it.1, Post::Made(..)));
+        posts.map(|&(index, _)| TaskId { plan, index }).collect()
+    }
+
+    /// The latest, if nodes differ.
+    pub fn posted_time(&self, task: TaskId, run: RunId) -> Option<Millis> {
+        let time = |post| match post {
+            Post::Made(made, at) if made == run => Some(at),
+            _ => None,
+        };
+        self.posts(task).filter_map(time).max()
     }
 
     pub fn is_print_asked_for(&self, task: TaskId) -> bool {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::runs::{Lattice, Shared};
 use super::task::TaskCell;
@@ -26,7 +27,7 @@ pub struct Fault {
     pub found: Millis,
     /// What the node has made since then is in doubt.
     pub since: Millis,
-    /// Its wrong bytes differ from run to run, so two equal runs of its own are right.
+    /// Its wrong bytes differ from run to run, so it shows its recovery by repeating itself.
     pub wavers: bool,
 }
 
@@ -135,16 +136,18 @@ impl TaskCell {
         Self { same: [(run, run)].into(), ..Self::default() }
     }
 
-    /// The result of this faulty node that stands or may yet, with no flag and nothing to vouch for it.
-    pub fn unvouched_run(&self, node: NodeId, fault: Fault) -> Option<RunId> {
-        let mut runs = self.accepted.iter().copied().chain(self.results().map(|it| it.id));
-        let run = runs.find(|&it| it.start.node == node && (!self.closed || self.accepts(it)))?;
-        let equals = self.equals_of(run);
-        let is_vouched_for = self.confirmed(run)
-            || self.accepted.iter().any(|it| it.start.node != node)
-            || fault.wavers && equals.len() > 1
-            || equals.iter().any(|&it| self.same.contains(&(it, it)));
-        (!is_vouched_for && !self.flagged() && self.withdrawn().is_none()).then_some(run)
+    /// The runs that gave its accepted result, or until then all its results, and their equals.
+    pub fn standing_runs(&self) -> impl Iterator<Item = RunId> {
+        let open = self.results().filter(|_| !self.closed).map(|run| run.id);
+        self.accepted.iter().copied().chain(open).flat_map(|run| self.equals_of(run))
+    }
+
+    /// Those, if only faulty nodes made them, and no check, flag or withdrawal has settled the matter.
+    pub fn unvouched_runs(&self, is_faulty: impl Fn(NodeId) -> bool) -> SmallVec<[RunId; 2]> {
+        let vouches = |run: RunId| !is_faulty(run.start.node) || self.same.contains(&(run, run));
+        let is_settled =
+            self.standing_runs().any(vouches) || self.flagged() || self.withdrawn().is_some();
+        if is_settled { SmallVec::new() } else { self.standing_runs().collect() }
     }
 }
 
@@ -158,7 +161,8 @@ impl Ledger {
 
     /// `None` for a node that is taken to compute rightly.
     pub fn fault(&self, node: NodeId) -> Option<Fault> {
-        self.trust(node).fault()
+        let Shard::Trust(trust) = self.unfolded(ShardKey::Trust(node))? else { return None };
+        trust.fault()
     }
 
     pub fn add_trust(&mut self, node: NodeId, trust: Trust) {

@@ -89,6 +89,7 @@ impl<T> Barrier<T> {
                 | Record::Bookmarks(..)
                 | Record::ResumePoint(..)
                 | Record::Rests(..)
+                | Record::SavedChecks(_)
                 | Record::SavedSweeps(_)
                 | Record::Tickets(_)
                 | Record::Waited(..)

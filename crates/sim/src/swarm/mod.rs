@@ -54,6 +54,8 @@ pub enum Failure {
     Revived(String),
     #[error("clash: {0}")]
     Unflagged(String),
+    #[error("distrust: {0}")]
+    Escaped(String),
     #[error("release: {0}")]
     Returned(String),
     #[error("seal: {0}")]
@@ -115,6 +117,9 @@ impl Case {
         // The loss of a disk excuses some of what came before it.
         world.review();
         check_clean(&world)?;
+        if self.has_quorum {
+            progress::check_distrusts(&world, &self.group).map_err(Failure::Escaped)?;
+        }
         double_loss::strike(&mut world, &self.group)?;
         audited(world)
     }

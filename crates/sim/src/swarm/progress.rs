@@ -48,6 +48,20 @@ pub fn check_disks(world: &Simulation, record: &Record) -> Result<(), String> {
     Ok(())
 }
 
+/// Each wrong result that a node made after it was distrusted is flagged, withdrawn or still in doubt.
+pub fn check_distrusts(world: &Simulation, nodes: &[NodeId]) -> Result<(), String> {
+    for (task, name) in world.audit().escaped_results() {
+        let is_marked = |node: &Node| {
+            node.inspect(0).is_in_doubt(task)
+                || node.ledger().task(task).is_some_and(|it| it.withdrawn().is_some())
+        };
+        if !nodes.iter().filter_map(|&id| world.node(id)).any(is_marked) {
+            return Err(format!("{name} is wrong, and neither flagged nor in doubt"));
+        }
+    }
+    Ok(())
+}
+
 /// Whether a running node finds the dataset, or it is on the disk of one that is switched off.
 pub fn is_kept(world: &Simulation, name: &str) -> bool {
     world.scenario().fleet.ids().any(|id| match world.node(id) {

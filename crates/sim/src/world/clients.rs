@@ -136,6 +136,9 @@ impl World {
             }
             self.observe(id, Evidence::Lifting(hold));
         }
+        if let Command::Rule { node, ruling } = command {
+            self.observe(id, Evidence::Ruled(node, ruling));
+        }
         let now = self.now();
         let process = self.process(id);
         let reply = process.node.command(process.clock.read(now), command);

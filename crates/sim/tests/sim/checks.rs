@@ -372,7 +372,6 @@ fn a_check_that_no_sol_s_budget_pays_for_is_not_begun() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "no verdict")]
 fn two_faulty_nodes_of_five_are_found() {
     let mut world = with_fault(spoils(0.5), 4000, ONE_OUTPUT);
     world.inject(NodeId(1), spoils(0.5));
@@ -380,12 +379,76 @@ fn two_faulty_nodes_of_five_are_found() {
 }
 
 #[test]
-#[should_panic(expected = "no verdict")]
 fn a_stuck_bit_is_found_on_a_node_whose_runs_are_unsure() {
     let options = Options { unsure: [("rover-1".into(), 0.0)].into(), ..Options::default() };
     let mut world = linked(script().submit("lander-1", &shares(1..=4, 3000)), options);
     world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
     await_verdict(&mut world, SOL).unwrap();
+}
+
+#[test]
+fn a_node_that_wavers_is_found_though_its_likes_are_all_unsure() -> Outcome {
+    let unsure = ["rover-2", "rover-3", "rover-4", "lander-1"].map(|it| (it.into(), 0.02)).into();
+    let script = script().submit("lander-1", &tasks("t", 3000, ONE_OUTPUT));
+    let mut world = linked(script, Options { unsure, ..Options::default() });
+    world.inject(BAD, spoils(0.5));
+    await_verdict(&mut world, SOL)
+}
+
+/// It makes fewer results between two cuts than it takes to draw one for a check.
+#[test]
+fn a_node_that_wavers_is_found_however_often_its_power_is_cut() -> Outcome {
+    for awake in [10 * MINUTE, 25 * MINUTE, 45 * MINUTE] {
+        let script = script().submit("lander-1", &tasks("t", 4000, ONE_OUTPUT));
+        let mut world = linked(script, Options::default());
+        world.inject(BAD, spoils(1.0));
+        while faulty(&world).is_empty() {
+            assert!(world.now() < 8 * HOUR, "no verdict with cuts every {awake} ms");
+            world.run_for(awake)?;
+            world.inject(BAD, FaultKind::Crash { lasting: MINUTE });
+            world.run_for(MINUTE)?;
+        }
+        assert_eq!(faulty(&world), [BAD]);
+    }
+    Ok(())
+}
+
+#[test]
+fn results_are_drawn_from_more_kinds_than_a_card_holds() -> Outcome {
+    let kinds = String::from_iter((0..40).map(|k| format!("[kind.k{k}]\nsynthetic = true\n")));
+    let block = |k: u32| {
+        let keys = format!("{ONE_OUTPUT}\ndeadline = '{}h'", 1 + k);
+        tasks(&format!("t/{k}"), 20, &keys).replace("'work'", &format!("'k{}'", k % 40))
+    };
+    let rover = Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{kinds}"));
+    let plan = String::from_iter((0..120).map(block));
+    let mut world = rover.submit("rover-1", &plan).start_exactly(Options::default());
+    world.run_until(2 * SOL)?;
+    let checks = world.stop().check_slot_s / 60.0;
+    assert!((16.0..=48.0).contains(&checks), "{checks} checks of 2,400 results");
+    Ok(())
+}
+
+/// The bytes change at hour 6, when all nodes restart. Only if that is no upgrade is it held against anything.
+#[test]
+fn results_of_an_earlier_release_are_no_evidence() -> Outcome {
+    for upgraded_at in [None, Some(6 * HOUR)] {
+        let later = "[[submit]]\nat = '7h'\nnode = 'lander-1'\nplan = 'later.toml'";
+        let new = format!("name = 'later'\n{}", shares(1..=4, 2000).replace("r/", "r/new/"));
+        let script = script().submit("lander-1", &shares(1..=4, 2000));
+        let options = Options { upgraded_at, ..stamped("r/", Stamp::Date(6 * HOUR)) };
+        let mut world = linked(script.with(later).file("later.toml", &new), options);
+        world.run_until(6 * HOUR)?;
+        for node in NODES {
+            world.inject(node, FaultKind::Crash { lasting: MINUTE });
+        }
+        world.run_until(11 * HOUR)?;
+        let checks = view(&world, HOME).checks();
+        let differed = checks.values().any(|it| it[0].differed > 0);
+        let is_harmed = differed || world.stop().flagged > 0;
+        assert_eq!((checks.len(), is_harmed), (5, upgraded_at.is_none()));
+    }
+    Ok(())
 }
 
 /// Three runs in ten are cut, so some tasks have one such run and then two that agree.
@@ -400,10 +463,8 @@ fn known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_fl
     audited(world);
 }
 
-/// With one processor for all, the rover is found within two hours.
 #[test]
-#[should_panic(expected = "found that work varies, which is steady")]
-fn known_issue_a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own() {
+fn a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own() {
     let options = Options { processors: [("lander-1".into(), 1)].into(), ..Options::default() };
     let mut world = linked(script().submit("lander-1", &shares(1..=4, 3000)), options);
     world.inject(BAD, FaultKind::StuckBit { share: 0.9, lasting: 9 * SOL });
@@ -414,14 +475,12 @@ fn known_issue_a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own(
 }
 
 #[test]
-#[should_panic(expected = "rover-3 found that steady varies, which is steady")]
-fn known_issue_a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data() {
+fn a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data() {
     Case::new(2_345_060_055).run().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "wrong results are neither flagged nor in doubt")]
-fn known_issue_a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt() {
+fn a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt() {
     let mut world = with_fault(spoils(0.2), 2000, ONE_OUTPUT);
     world.inject(BAD, FaultKind::StuckBit { share: 0.2, lasting: 9 * SOL });
     await_verdict(&mut world, SOL).unwrap();
@@ -432,10 +491,8 @@ fn known_issue_a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt() {
     assert!(left == 0, "{left} of {wrong} wrong results are neither flagged nor in doubt");
 }
 
-/// With one output, the audit is clean.
 #[test]
-#[should_panic(expected = "again and again")]
-fn known_issue_a_process_is_not_checked_once_for_each_of_its_outputs() {
+fn a_process_is_not_checked_once_for_each_of_its_outputs() {
     let keys = String::from_iter((1..=3).map(|k| format!("outputs.o{k} = {{ size = '1 kB' }}\n")));
     let mut world = with_fault(spoils(1.0), 300, &keys);
     world.run_until(12 * HOUR).unwrap();

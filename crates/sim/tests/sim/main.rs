@@ -9,6 +9,7 @@ mod collapse;
 mod cramped;
 mod decrees;
 mod derived;
+mod distrusts;
 mod doubts;
 mod draining;
 mod effort;

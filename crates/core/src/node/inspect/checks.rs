@@ -70,27 +70,18 @@ impl Inspector<'_> {
 
     /// Whether its accepted result is a faulty node's, and has been neither made again nor flagged.
     pub fn is_in_doubt(&self, task: TaskId) -> bool {
-        let ledger = &self.node.cx.ledger;
-        let made = || {
-            let cell = ledger.task(task)?;
-            let node = cell.accepted.first()?.start.node;
-            let fault = ledger.fault(node)?;
-            self.node.lookup().time_of_doubtful(task, cell.unvouched_run(node, fault)?, fault)
-        };
-        made().is_some()
+        self.node.cx.is_closed(task) && self.node.lookup().doubt(task).is_some()
     }
 
-    /// As of the last count, which is at most half an hour old.
     pub fn results_in_doubt(&self, node: NodeId) -> u64 {
-        let counts = self.node.work.checks().results_in_doubt().get(&node);
-        counts.into_iter().flatten().map(|(_, &count)| u64::from(count)).sum()
+        self.node.work.checks().results_in_doubt().filter(|it| it.1 == node).count() as u64
     }
 
     /// The same for all nodes, by plan.
     pub fn plans_in_doubt(&self) -> BTreeMap<PlanId, u32> {
         let mut plans = BTreeMap::new();
-        for (&plan, count) in self.node.work.checks().results_in_doubt().values().flatten() {
-            *plans.entry(plan).or_default() += count;
+        for (task, _) in self.node.work.checks().results_in_doubt() {
+            *plans.entry(task.plan).or_default() += 1;
         }
         plans
     }

@@ -43,6 +43,7 @@ pub struct PlanState {
     is_outvoted: bool,
     /// It takes no orders, since that plan is not just another round of it.
     has_lost: bool,
+    faulty: BTreeSet<NodeId>,
     /// By number.
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
@@ -81,7 +82,7 @@ pub struct TaskFilter {
     pub prefix: String,
     pub stage: Option<Stage>,
     pub holder: Option<NodeId>,
-    /// Its result has no other maker. A task that is not followed here passes, since it may be so.
+    /// Its result has no other maker that is sound. A task that is not followed here passes, since it may be so.
     pub ran_on: Option<NodeId>,
     /// Whether it is among the [`PlanState::stuck_tasks`].
     pub stuck: Option<bool>,
@@ -106,11 +107,10 @@ fn is_open_to(order: &Order, cell: Option<&TaskCell>, stage: Stage) -> bool {
     })
 }
 
-/// Whether the node made the accepted result, or else all results so far, and no other made the same.
-fn is_sole_maker(node: NodeId, cell: &TaskCell) -> bool {
-    let open = cell.results().filter(|_| !cell.closed).map(|run| run.id);
-    let runs = cell.accepted.iter().copied().chain(open).flat_map(|run| cell.equals_of(run));
-    runs.map(|run| run.start.node == node).min() == Some(true)
+/// Whether the node made the accepted result, or else all results so far, and no sound one made the same.
+fn is_sole_maker(node: NodeId, cell: &TaskCell, faulty: &BTreeSet<NodeId>) -> bool {
+    let makers = || cell.standing_runs().map(|run| run.start.node);
+    makers().any(|it| it == node) && makers().all(|it| it == node || faulty.contains(&it))
 }
 
 /// The cell, if a planner is told who holds it.
@@ -190,6 +190,7 @@ impl Inspector<'_> {
             untimed_late: 0,
             is_outvoted: false,
             has_lost: false,
+            faulty: BTreeSet::new(),
             batches: BatchId::covering(id, 0..tasks).map(untouched).collect(),
             base: None,
             chances: self.chances.clone(),
@@ -263,6 +264,7 @@ impl Inspector<'_> {
             untimed_late: ledger.untimed_late_tasks(id),
             is_outvoted: self.node.plans.is_outvoted(id),
             has_lost: self.node.plans.has_lost(id),
+            faulty: self.node.work.checks().faulty().clone(),
             batches,
             base: self.base(id).cloned(),
             chances,
@@ -493,7 +495,8 @@ impl PlanState {
         let runs = self.staged(from.clamp(start, end)..end).filter(move |&(_, cell, stage)| {
             filter.admits(stage, held(cell).and_then(TaskCell::holder))
                 && filter.ran_on.is_none_or(|node| {
-                    stage == Stage::Unknown || cell.is_some_and(|it| is_sole_maker(node, it))
+                    stage == Stage::Unknown
+                        || cell.is_some_and(|it| is_sole_maker(node, it, &self.faulty))
                 })
                 && filter.open_to.as_ref().is_none_or(|order| is_open_to(order, cell, stage))
         });

@@ -11,13 +11,10 @@ use super::Names;
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
-use crate::ledger::timing::Timing;
-use crate::ledger::trust::Fault;
 use crate::node::context::Context;
 use crate::node::directory::Directory;
 use crate::node::shelf::{Place, Shelf};
 use crate::pack::{Extent, Item};
-use crate::time::Millis;
 
 /// Why a name gives no bytes here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,34 +190,5 @@ impl<'a> Lookup<'a> {
     /// The copy of a dataset that this node would use.
     pub fn locate(self, name: &str) -> Option<(&'a Item, Extent)> {
         self.best_copy(NameKey::of(name)).map(|place| self.shelf.open(place))
-    }
-}
-
-impl Lookup<'_> {
-    /// When the run ended, by its node's clock, if its result is here.
-    pub fn time_of(self, task: TaskId, run: RunId) -> Option<Millis> {
-        let (shelf, name) = (self.shelf, self.plans.get(&task.plan)?.plan.name(task.index));
-        let mut items = shelf.copies(NameKey::of(&name)).iter().map(|&it| shelf.item(it));
-        let item =
-            items.find(|it| it.lineage().is_some_and(|it| (it.task, it.run) == (task, run)))?;
-        item.made.map(|it| it.time())
-    }
-
-    /// When a run that nothing vouches for is taken to have ended, if the fault may have begun by then.
-    pub fn time_of_doubtful(self, task: TaskId, run: RunId, fault: Fault) -> Option<Millis> {
-        let known = self.plans.get(&task.plan)?;
-        let submitted = known.header.submitted;
-        match self.time_of(task, run) {
-            Some(made) => (made >= fault.since).then_some(made),
-            None => {
-                let due = submitted.saturating_add(known.plan.block(task.index).deadline);
-                // Only a home gets every result, so only there does the lack of one call for a flag.
-                let is_late = known.header.homes.contains(&self.cx.me)
-                    && self.cx.ledger.task(task).is_some_and(|it| it.timing == Timing::Late);
-                let was_made_before = due < fault.since && !is_late
-                    || self.plans.filed.was_before(task.plan, fault.since);
-                (!was_made_before).then_some(submitted)
-            }
-        }
     }
 }

@@ -4,8 +4,10 @@
 //! inputs, and throws the output away. It does so for a share of all results, for more while a
 //! difference is unexplained, and for all that a faulty node has left in [doubt](doubts).
 
+mod dating;
 mod doubts;
 mod judging;
+mod overdue;
 mod picking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,16 +16,20 @@ use self::doubts::Doubts;
 use self::picking::Picking;
 use super::WorkMut;
 use crate::ids::{Hash, JobId, NodeId, RunId, TaskId};
+use crate::io::Write;
 use crate::ledger::checks::{Card, Outcome, SavedChecks, Variation, Wanted, kind_of};
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::plan::Block;
-use crate::time::{HOUR, Millis};
+use crate::record::Record;
+use crate::time::{HOUR, MINUTE, Millis, SECOND};
 
 /// A card with only agreements to tell is published this often, or after so many while they are wanted.
 const CARD_GAP: Millis = 3 * HOUR;
 const WANTED_A_CARD: u32 = 16;
+/// A power cut loses what was counted or drawn in so long.
+const SAVING_GAP: Millis = MINUTE;
 /// A result in doubt is left to other nodes after so many runs, if no two of them agree.
 const MOST_RUNS: usize = 4;
 
@@ -37,13 +43,17 @@ pub struct Checks {
     is_card_stale: bool,
     /// When it was last published, on the local clock.
     told_at: Millis,
+    /// The last start did not live to publish it.
+    is_card_left: bool,
+    /// The disk lacks it or the routine checks, which may be written again at that time.
+    is_unsaved: bool,
+    saves_at: Millis,
     /// What the cards said when they were last weighed, which may be done again at that time.
     variations: BTreeSet<(String, Variation)>,
     wanted: Vec<Wanted>,
     has_news: bool,
     weigh_at: Millis,
-    /// The faulty nodes, each with the local time at which this start learned of it.
-    faulty: BTreeMap<NodeId, Millis>,
+    faulty: BTreeSet<NodeId>,
     picking: Picking,
     doubts: Doubts,
 }
@@ -110,32 +120,69 @@ impl Checks {
     }
 
     pub fn is_faulty(&self, node: NodeId) -> bool {
-        self.faulty.contains_key(&node)
+        self.faulty.contains(&node)
+    }
+
+    pub fn faulty(&self) -> &BTreeSet<NodeId> {
+        &self.faulty
     }
 }
 
 impl WorkMut<'_> {
-    pub fn note_processor(&mut self, processor: u32) {
-        let checks = &mut self.work.checks;
-        if checks.card.processor != processor {
-            checks.card = Card { processor, kinds: BTreeMap::new(), ..checks.card };
-            checks.is_card_stale = self.cx.ledger.card(self.cx.me).is_some();
+    pub fn note_host(&mut self, processor: u32, release: u32) {
+        let card = &self.work.checks.card;
+        if (card.processor, card.release) != (processor, release) {
+            self.work.checks.card = Card { processor, release, ..card.clone() };
+            self.begin_record();
+            self.work.checks.is_card_left = self.cx.ledger.card(self.cx.me).is_some();
         }
     }
 
-    pub fn load_checks(&mut self, SavedChecks { card, due }: &SavedChecks) {
-        self.work.checks.card = card.clone();
-        self.work.checks.due.extend(due.iter().map(|&it| Check::new(it, Purpose::Routine, 0)));
+    fn begin_record(&mut self) {
+        let checks = &mut self.work.checks;
+        checks.card.kinds.clear();
+        checks.card.began = self.cx.mission_time() / SECOND * SECOND;
+        checks.due.retain(|it| it.run.start.node != self.cx.me || it.purpose == Purpose::Doubt);
     }
 
-    /// This node's own comes from its disk, or from before a rollback.
+    /// Whether a check of a run says anything of its node or kind. A result from before a repair does
+    /// not, nor one that another release made.
+    fn is_evidence(&self, task: TaskId, run: RunId, made: Option<Millis>) -> bool {
+        let begun = || Some(self.cx.ledger.header(task.plan)?.submitted);
+        let began = self.record_began(run.start.node);
+        made.is_none() && run.start == self.cx.start
+            || began.is_some() && began <= made.or_else(begun)
+    }
+
+    /// `None` until the node has told of its present record, or if it runs another release.
+    fn record_began(&self, node: NodeId) -> Option<Millis> {
+        let own = &self.work.checks.card;
+        let card = if node == self.cx.me { own } else { &self.cx.ledger.card(node)?.value };
+        let pardons = self.cx.ledger.trust(node).verdict.pardons;
+        ((card.release, card.pardons) == (own.release, pardons)).then_some(card.began)
+    }
+
+    /// Call once the ledger is loaded.
+    pub fn load_checks(&mut self, SavedChecks { card, due }: &SavedChecks) {
+        let (checks, told) = (&mut self.work.checks, self.cx.ledger.card(self.cx.me));
+        checks.is_card_left = told.is_some_and(|it| it.value != *card);
+        checks.card = card.clone();
+        checks.due.extend(due.iter().map(|&it| Check::new(it, Purpose::Routine, 0)));
+    }
+
+    fn save_checks(&mut self) {
+        let checks = &mut self.work.checks;
+        let all = checks.due.iter().chain(checks.running.values());
+        let due = all.filter(|it| it.purpose == Purpose::Routine).map(|it| (it.task, it.run));
+        let saved = SavedChecks { card: checks.card.clone(), due: due.collect() };
+        (checks.is_unsaved, checks.saves_at) = (false, self.cx.now + SAVING_GAP);
+        self.cx.write(Write::Put(Record::SavedChecks(saved.into())));
+    }
+
     pub fn card_changed(&mut self, node: NodeId) {
         let (checks, Some(card)) = (&mut self.work.checks, self.cx.ledger.card(node)) else {
             return;
         };
-        if node == self.cx.me && !self.cx.has_recovered() {
-            checks.card = card.value.clone();
-        }
         checks.has_news |=
             !checks.wanted.is_empty() || !checks.variations.is_empty() || card.value.has_differed();
     }
@@ -146,7 +193,10 @@ impl WorkMut<'_> {
         let is_awaited = checks.untold > 0
             && !checks.wanted.is_empty()
             && (checks.untold >= WANTED_A_CARD || checks.due.len() + checks.running.len() == 0);
-        if is_awaited || checks.is_card_stale && checks.told_at + CARD_GAP <= self.cx.now {
+        if is_awaited
+            || checks.is_card_left && self.cx.has_recovered()
+            || checks.is_card_stale && checks.told_at + CARD_GAP <= self.cx.now
+        {
             self.publish_card();
         }
         if self.work.checks.has_news && self.cx.is_due(self.work.checks.weigh_at) {
@@ -157,9 +207,12 @@ impl WorkMut<'_> {
             self.review_doubts();
         }
         self.pick_checks();
+        if self.work.checks.is_unsaved && self.cx.is_due(self.work.checks.saves_at) {
+            self.save_checks();
+        }
     }
 
-    /// A node that is never up for long must not begin its count anew each time.
+    /// Call at a clean stop.
     pub fn save_card(&mut self) {
         if self.work.checks.is_card_stale {
             self.publish_card();
@@ -168,11 +221,20 @@ impl WorkMut<'_> {
 
     fn publish_card(&mut self) {
         let (checks, me) = (&mut self.work.checks, self.cx.me);
-        checks.card.date(self.cx.mission_time());
-        (checks.untold, checks.is_card_stale, checks.told_at) = (0, false, self.cx.now);
+        let (card, now) = (&mut checks.card, self.cx.mission_time());
+        card.date(now);
+        // A lost disk does not end a record, and a clock that was fast must not put it off.
+        let of = |it: &Card| (it.processor, it.release, it.pardons);
+        let told = self.cx.ledger.card(me).filter(|it| of(&it.value) == of(card));
+        let by_clock = (!self.cx.doubts_clock() && !self.cx.wall.is_reset()).then_some(now);
+        card.began =
+            told.map(|it| it.value.began).into_iter().chain(by_clock).fold(card.began, Ord::min);
+        (checks.untold, checks.told_at) = (0, self.cx.now);
+        (checks.is_card_stale, checks.is_card_left) = (false, false);
         let revision = next_revision(self.cx.ledger.card(me).map(|it| it.revision));
         let card = Latest { revision, value: checks.card.clone() };
         self.cx.ledger.add(ShardKey::Checks(me), Shard::Checks(Shared::new(card)));
+        self.save_checks();
     }
 
     fn kind_of(&self, task: TaskId) -> Option<String> {
@@ -189,23 +251,25 @@ impl WorkMut<'_> {
     pub(super) fn check_ran(&mut self, mut check: Check, hashes: Vec<Hash>, is_sure: bool) {
         let Some(kind) = self.kind_of(check.task) else { return };
         let wrong = check.outputs(&hashes, false);
-        if !wrong.is_empty() && !is_sure {
-            return;
-        }
         let (maker, now) = (check.run.start.node, self.cx.mission_time());
         let is_settled = wrong.is_empty() || check.given.contains(&hashes);
-        let first_made = wrong.iter().map(|it| it.made.unwrap_or(now)).min();
-        match (check.given.len(), first_made) {
+        let made = check.expected.iter().flatten().filter_map(|it| it.made).max();
+        let outcome = match check.given.len() {
+            0 if wrong.is_empty() => Some(Outcome::Agreed(made)),
             // Without the unsure runs that differ, those that agree would make any kind look steady.
-            (0, None) if is_sure => {
-                let made = check.expected.iter().flatten().filter_map(|it| it.made).max();
-                self.count_check(&kind, maker, Outcome::Agreed(made))
+            0 | 1 if !wrong.is_empty() && !is_sure => Some(Outcome::Unclear),
+            1 if !wrong.is_empty() && is_settled => {
+                Some(Outcome::Contradicted(made.unwrap_or(now)))
             }
-            (1, Some(at)) if is_settled => {
-                self.count_check(&kind, maker, Outcome::Contradicted(at))
-            }
-            (1, _) => self.count_check(&kind, maker, Outcome::Wavered),
-            _ => {}
+            1 => Some(Outcome::Wavered),
+            _ => None,
+        };
+        self.work.checks.is_unsaved = true;
+        if let Some(outcome) = outcome.filter(|_| self.is_evidence(check.task, check.run, made)) {
+            self.count_check(&kind, maker, outcome);
+        }
+        if !wrong.is_empty() && !is_sure {
+            return;
         }
         let most_runs = if check.purpose == Purpose::Doubt { MOST_RUNS } else { 2 };
         if is_settled {
@@ -229,9 +293,10 @@ impl WorkMut<'_> {
         let is_first = sheet.tallies.is_empty();
         sheet.count((maker, pardons), outcome, now);
         (checks.untold, checks.is_card_stale) = (checks.untold + 1, true);
-        let differs = !matches!(outcome, Outcome::Agreed(_)) && !is_excused;
+        let differs = !matches!(outcome, Outcome::Agreed(_) | Outcome::Unclear) && !is_excused;
         checks.card.calm = match outcome {
             Outcome::Agreed(_) => checks.card.calm.saturating_add(is_proof.into()),
+            Outcome::Unclear if !is_excused => 0,
             _ if differs => 0,
             _ => checks.card.calm,
         };

@@ -342,7 +342,7 @@ impl WorkMut<'_> {
         let is_distrusted = self.work.checks.is_faulty(self.cx.me)
             && block.is_some_and(|it| !self.work.checks.varies(it));
         let unsure = unsure || is_computed && is_distrusted;
-        let is_unconfirmed = !unsure && block.is_some_and(|it| !it.verify && !it.rides());
+        let is_sampled = is_computed && block.is_some_and(|it| !it.verify && !it.rides());
         let (task, run) = (lineage.task, lineage.run.of_result(unsure));
         let is_grounded = lineage.provisional.is_empty();
         // A run that went on from an earlier one, or started no program, says nothing of the task's time.
@@ -364,14 +364,15 @@ impl WorkMut<'_> {
             }
             if unsure {
                 self.offer_repeat(task, ran);
-            } else if is_computed && is_unconfirmed {
+            }
+            if is_sampled {
                 self.note_made(task, run);
             }
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
             let runtime = runtime.filter(|_| is_typical);
             (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
-        let item = Item { made: self.cx.wall.stamp(self.cx.now), ..Item::new(name, blob, origin) };
+        let item = Item { made: self.stamp_of_result(), ..Item::new(name, blob, origin) };
         self.storage_mut().append(item, label, bytes);
         self.review_duties(task.plan, task.alone());
         if !failed && is_typical {

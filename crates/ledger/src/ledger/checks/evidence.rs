@@ -24,8 +24,6 @@ pub const LOOK_BACK: Millis = SOL;
 pub const ENOUGH: u32 = 24;
 /// One or two differences may be a stray particle's.
 const SEVERAL: u32 = 3;
-/// A kind varies if it differs on one in this many like nodes, and at least two.
-const VARYING_SHARE: usize = 4;
 /// A suspect's checks are held against so many times as many of others, and each node gives a few.
 const CONTROLS: u32 = 8;
 /// A node that hears of a contradiction checks so many results of each side.
@@ -222,6 +220,19 @@ impl<'a> Evidence<'a> {
             && others.iter().filter(|it| it.tally.contradicted > 0).count() > 1
     }
 
+    /// Whether a node with no like differs from the other in a way that no fault of the other explains.
+    fn stands_apart(&self, kind: &str, node: NodeId, other: NodeId) -> bool {
+        let differs_from_a_third = |it: Pair<'_>| {
+            let sides = [it.checker, it.maker];
+            it.tally.contradicted > 0
+                && it.checker != it.maker
+                && sides.contains(&node)
+                && !sides.contains(&other)
+        };
+        self.has_no_like(node)
+            && (self.has_no_like(other) || self.sound_pairs(kind).any(differs_from_a_third))
+    }
+
     fn variations_of(&self, kind: &str) -> Vec<Variation> {
         let mut classes = BTreeMap::<_, (BTreeSet<_>, Vec<_>, u32)>::new();
         let (mut across, mut is_by_processor) = (Vec::new(), false);
@@ -239,13 +250,14 @@ impl<'a> Evidence<'a> {
             } else if tally.contradicted > 0 && self.processor(maker).is_some() {
                 across.push([checker, maker]);
                 is_by_processor |= u32::from(tally.contradicted) >= SEVERAL
-                    && (self.has_no_like(checker)
-                        || self.has_no_like(maker)
+                    && (self.stands_apart(kind, checker, maker)
+                        || self.stands_apart(kind, maker, checker)
                         || self.sorts_by_processor(kind, checker));
             }
         }
         classes.retain(|_, (nodes, differing, count)| {
-            independent(differing.iter().copied()) >= nodes.len().div_ceil(VARYING_SHARE).max(2)
+            // Fewer may all be faulty.
+            independent(differing.iter().copied()) > (nodes.len() / 2).max(1)
                 || *count >= SEVERAL && self.has_no_like(differing[0][0])
         });
         if classes.is_empty() && (is_by_processor || independent(across.into_iter()) >= 2) {
@@ -269,7 +281,11 @@ impl<'a> Evidence<'a> {
     /// How the same checker has wavered on other nodes' results.
     fn wavering_elsewhere(&self, kind: &'a str, pair: Pair<'_>) -> Sample {
         let is_other = |it: &Pair<'_>| it.checker == pair.checker && it.maker != pair.maker;
-        Sample::of(self.pairs(kind).filter(is_other), |it| it.wavered)
+        let mut sample = Sample::of(self.pairs(kind).filter(is_other), |it| it.wavered);
+        // Its runs have differed too where it contradicts a result of its own.
+        let own = self.pairs(kind).filter(|it| is_other(it) && it.maker == it.checker);
+        sample.bad += Sample::of(own, |it| it.contradicted).bad;
+        sample
     }
 
     /// Whether such checks of the kind are known to differ anyway.
@@ -311,7 +327,7 @@ impl<'a> Evidence<'a> {
                 && self.are_alike(it.checker, node)
                 && (it.sheet.from >= from || it.sheet.has_differed())
         };
-        Sample::of(self.telling(kind).filter(is_control), |it| it.wavered)
+        Sample::of(self.telling(kind).filter(is_control), |it| it.wavered + it.unclear)
     }
 
     /// How the same checker has contradicted the maker's likes.
@@ -322,7 +338,7 @@ impl<'a> Evidence<'a> {
                 && !self.faulty.contains(&it.maker)
                 && self.are_alike(it.maker, pair.maker)
         };
-        Sample::of(self.pairs(kind).filter(is_control), |it| it.contradicted)
+        Sample::of(self.pairs(kind).filter(is_control), |it| it.contradicted + it.unclear)
     }
 
     fn contradictions(&self, kind: &'a str) -> impl Iterator<Item = Pair<'a>> {
@@ -336,7 +352,7 @@ impl<'a> Evidence<'a> {
     pub fn is_steady(&self, kind: &str, maker: NodeId) -> bool {
         let own = self.sound_pairs(kind).filter(|it| it.maker == maker);
         let others = self.sound_pairs(kind).filter(|it| it.maker != maker && it.checker != maker);
-        others.clone().all(|it| it.tally.differed() == 0)
+        others.clone().all(|it| it.tally.count() == it.tally.agreed.into())
             && Sample::of(others, |_| 0).all >= SECOND_OPINION / 2
             && Sample::of(own, |it| it.contradicted).bad < SEVERAL
     }

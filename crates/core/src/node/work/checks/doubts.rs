@@ -1,152 +1,215 @@
-//! A faulty node's results are *in doubt* until a check gives them again, or they are flagged.
+//! A faulty node's results are *in doubt* until a sound node gives them again, or they are flagged.
 //!
-//! Every node checks those of which it has the inputs, and the faulty one helps if it only wavers.
-//! None of them is waited for: a plan's homes flag what is left after some hours.
+//! Every node checks those of which it has the inputs, and tells the others the times and prints of
+//! those that it stores. No check is waited for: what is left after some hours is [flagged](super::overdue).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use super::picking::{A_LOOK, HELPING_PATIENCE, REST_A_RESULT};
+use super::dating::{Age, Unvouched};
+use super::picking::HELPING_PATIENCE;
 use super::{Check, Checks, Purpose};
 use crate::ids::{NodeId, PlanId, RunId, TaskId};
+use crate::ledger::BatchId;
+use crate::ledger::posts::{Post, Print};
 use crate::ledger::runs::digest_of;
-use crate::ledger::trust::Fault;
 use crate::node::work::WorkMut;
-use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
+use crate::time::{MINUTE, Millis, SECOND};
 
-/// How long a result may stay in doubt.
-const PATIENCE: Millis = 12 * HOUR;
-/// A verdict can come ahead of the news of checks, so a home that has just heard of it waits this long.
-const NEWS_TIME: Millis = 30 * MINUTE;
-/// The gap between looks that find nothing to check.
-const IDLE_GAP: Millis = 30 * MINUTE;
-/// No more of a node's results turn up once it has been faulty and silent for this long.
-const LONGEST: Millis = 7 * SOL;
+/// All results in doubt are looked at this often, and each as its task changes.
+pub(super) const ROUND: Millis = 30 * MINUTE;
+/// A look goes through about so many tasks, and the next waits this long.
+const A_LOOK: u32 = 4096;
+const LOOK_GAP: Millis = SECOND / 4;
+/// A step seeks the inputs of at most so many results.
+const MOST_TRIES: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Doubts {
-    /// How many accepted results each faulty node had in doubt at the last look, by plan.
-    counts: BTreeMap<NodeId, BTreeMap<PlanId, u32>>,
-    /// Those that this node has done what it can for.
-    tried: BTreeSet<TaskId>,
-    rests_until: Millis,
-    idle_until: Millis,
+    /// Plans to look at, and parts of plans, each with its first task and its end.
+    unopened: BTreeSet<PlanId>,
+    unseen: BTreeSet<(PlanId, u32, u32)>,
+    open: BTreeMap<TaskId, Doubt>,
+    /// Those to check, in an order of this node's own, so that few are checked twice.
+    queue: BTreeSet<(u64, TaskId)>,
+    /// The times are on the local clock.
+    looks_at: Millis,
+    round_at: Millis,
+    /// When checks were last seen to be at work on them.
+    pub(super) progressed: Option<Millis>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Doubt {
+    run: RunId,
+    /// When this start found it accepted and in doubt, and when it found it overdue.
+    pub seen: Option<Millis>,
+    pub overdue: Option<Millis>,
+    /// This node has done what it can for it.
+    is_tried: bool,
 }
 
 impl Doubts {
-    pub(super) fn look_soon(&mut self) {
-        self.idle_until = 0;
-    }
-
-    pub(super) fn forget(&mut self, node: NodeId) {
-        self.counts.remove(&node);
-        self.tried.clear();
+    fn has_seen_all(&self) -> bool {
+        self.unopened.is_empty() && self.unseen.is_empty()
     }
 }
 
 impl Checks {
-    pub fn results_in_doubt(&self) -> &BTreeMap<NodeId, BTreeMap<PlanId, u32>> {
-        &self.doubts.counts
+    /// The accepted ones, each with its maker.
+    pub fn results_in_doubt(&self) -> impl Iterator<Item = (TaskId, NodeId)> {
+        let accepted = self.doubts.open.iter().filter(|it| it.1.seen.is_some());
+        accepted.map(|(&task, doubt)| (task, doubt.run.start.node))
     }
 }
 
 impl WorkMut<'_> {
-    pub(super) fn review_doubts(&mut self) {
-        let checks = &self.work.checks;
-        let is_busy = checks.due.iter().any(|it| it.purpose == Purpose::Doubt);
-        let Doubts { rests_until, idle_until, .. } = checks.doubts;
-        // Checks that get no slot must not hold the flags up.
-        if !self.cx.is_due(idle_until.max(rests_until + if is_busy { IDLE_GAP } else { 0 })) {
-            return;
+    /// Call when something has changed that bears on whether these tasks are in doubt.
+    pub fn redoubt(&mut self, plan: PlanId, tasks: Range<u32>) {
+        if !self.work.checks.faulty.is_empty() {
+            let batches = BatchId::covering(plan, tasks).map(|(_, it)| (plan, it.start, it.end));
+            self.work.checks.doubts.unseen.extend(batches);
         }
-        let (before, mut effort) = (checks.due.len(), 0);
-        let mut still_tried = BTreeSet::new();
-        for (node, heard) in checks.faulty.clone() {
-            let Some(fault) = self.cx.ledger.fault(node) else { continue };
-            let doubtful = self.doubtful(node, fault, &mut effort);
-            let mut counts = BTreeMap::new();
-            for (task, ..) in doubtful.iter().filter(|it| self.cx.is_closed(it.0)) {
-                *counts.entry(task.plan).or_default() += 1;
-            }
-            self.work.checks.doubts.counts.insert(node, counts);
-            if doubtful.is_empty() && node == self.cx.me {
-                self.end_probation();
-            }
-            if heard + NEWS_TIME <= self.cx.now {
-                self.flag_overdue(&doubtful, fault);
-            }
-            if !is_busy {
-                self.check_some(&doubtful);
-            }
-            let tried = &self.work.checks.doubts.tried;
-            still_tried.extend(doubtful.iter().map(|it| it.0).filter(|it| tried.contains(it)));
-        }
-        let (checks, now) = (&mut self.work.checks, self.cx.now);
-        checks.doubts.tried = still_tried;
-        checks.doubts.rests_until = now + SECOND.max(effort * REST_A_RESULT);
-        checks.doubts.idle_until = if checks.due.len() > before { 0 } else { now + IDLE_GAP };
-        self.cx.wake_at(checks.doubts.idle_until.max(checks.doubts.rests_until));
     }
 
-    /// Each with the time at which it was made.
-    fn doubtful(
-        &self,
-        node: NodeId,
-        fault: Fault,
-        effort: &mut u64,
-    ) -> Vec<(TaskId, RunId, Millis)> {
-        let (cx, now) = (&*self.cx, self.cx.mission_time());
-        let is_long_silent =
-            node != cx.me && cx.clocks.silence_over_restarts(node, cx.now) > LONGEST;
-        if is_long_silent && fault.found + LONGEST < now {
-            return Vec::new();
+    /// Call when any node's fault has changed.
+    pub(super) fn redoubt_all(&mut self) {
+        let faults = self.work.checks.faulty.iter().filter_map(|&it| self.cx.ledger.fault(it));
+        match faults.map(|it| it.since).min() {
+            Some(since) => self.begin_round(Vec::from_iter(self.plans.filed.since(since))),
+            None => self.work.checks.doubts = Doubts::default(),
         }
-        let filed = self.plans.filed.since(fault.since.max(now.saturating_sub(LONGEST)));
-        let plans = BTreeSet::from_iter(self.plans.in_memory().map(|(&id, _)| id).chain(filed));
-        let mut found = Vec::new();
-        for plan in plans {
-            let count = cx.ledger.header(plan).map_or(0, |it| it.tasks);
-            for (tasks, cell) in cx.ledger.tasks(plan, 0..count) {
-                let Some(run) = cell.unvouched_run(node, fault) else { continue };
-                *effort += tasks.len() as u64;
-                for task in tasks.map(|index| TaskId { plan, index }) {
-                    let made = self.lookup().time_of_doubtful(task, run, fault);
-                    found.extend(made.map(|made| (task, run, made)));
+    }
+
+    /// A filed plan is read only if it is among these, or has results in doubt.
+    fn begin_round(&mut self, filed: Vec<PlanId>) {
+        let in_memory = self.plans.in_memory().map(|(&id, _)| id);
+        let in_doubt = self.work.checks.doubts.open.keys().map(|it| it.plan);
+        let plans = BTreeSet::from_iter(in_memory.chain(in_doubt).chain(filed));
+        self.work.checks.doubts.unopened.extend(plans);
+        self.work.checks.doubts.round_at = self.cx.now + ROUND;
+    }
+
+    pub(super) fn review_doubts(&mut self) {
+        if self.cx.is_due(self.work.checks.doubts.round_at) {
+            self.begin_round(Vec::new());
+            self.cx.wake_at(self.work.checks.doubts.round_at);
+        }
+        let doubts = &self.work.checks.doubts;
+        if !doubts.has_seen_all() && self.cx.is_due(doubts.looks_at) {
+            self.look();
+        }
+        self.check_some();
+    }
+
+    fn look(&mut self) {
+        let (mut posts, mut effort) = (Vec::new(), 0);
+        while effort < A_LOOK && !self.work.checks.doubts.has_seen_all() {
+            let size = |it: &Self, plan| it.cx.ledger.header(plan).map_or(0, |it| it.tasks);
+            let Some((plan, first, end)) = self.work.checks.doubts.unseen.pop_first() else {
+                let plan = self.work.checks.doubts.unopened.pop_first().expect("one is left");
+                self.redoubt(plan, 0..size(self, plan));
+                effort += A_LOOK / 16;
+                continue;
+            };
+            let count = size(self, plan);
+            let (checks, tasks) = (&self.work.checks, first.min(count)..end.min(count));
+            let known = checks.doubts.open.range(TaskId::range(plan, tasks.clone()));
+            let mut suspects = BTreeSet::from_iter(known.map(|it| it.0.index));
+            for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+                effort += 1;
+                if !cell.unvouched_runs(|it| checks.is_faulty(it)).is_empty() {
+                    suspects.extend(tasks);
                 }
             }
-        }
-        found
-    }
-
-    fn flag_overdue(&mut self, doubtful: &[(TaskId, RunId, Millis)], fault: Fault) {
-        for &(task, _, made) in doubtful {
-            if made.max(fault.found) + PATIENCE <= self.cx.mission_time()
-                && self.cx.is_closed(task)
-                && self.plans[&task.plan].header.homes.contains(&self.cx.me)
-            {
-                self.cx.flag(task);
+            effort += suspects.len() as u32;
+            for index in suspects {
+                self.look_at(TaskId { plan, index }, &mut posts);
             }
         }
+        // One question wakes a filed plan on the nodes that could date all of its results.
+        posts.dedup_by(|a, b| (a.0.plan, a.1, b.1) == (b.0.plan, Post::Asked, Post::Asked));
+        self.cx.ledger.post(posts);
+        let (doubts, me) = (&mut self.work.checks.doubts, self.cx.me);
+        doubts.looks_at = self.cx.now + LOOK_GAP;
+        if !doubts.has_seen_all() {
+            self.cx.wake_at(doubts.looks_at);
+        } else if self.work.checks.has_served_probation()
+            && self.work.checks.doubts.open.values().all(|it| it.run.start.node != me)
+        {
+            self.end_probation();
+        }
     }
 
-    /// Each node goes through them in another order, so that few are checked twice.
-    fn check_some(&mut self, doubtful: &[(TaskId, RunId, Millis)]) {
-        let (me, checks) = (self.cx.me, &self.work.checks);
-        if self.cx.ledger.fault(me).is_some_and(|it| !it.wavers) {
-            return;
-        }
-        let is_worth_it = |&(task, run): &(TaskId, RunId)| {
-            let kind = self.kind_of(task);
-            !checks.doubts.tried.contains(&task)
-                && kind.is_some_and(|it| !self.is_expected_to_differ(&it, run.start.node))
-                && self.can_check(task, run)
+    fn look_at(&mut self, task: TaskId, posts: &mut Vec<(TaskId, Post)>) {
+        let (found, now) = (self.lookup().unvouched(task), self.cx.now);
+        let (doubts, is_closed) = (&mut self.work.checks.doubts, self.cx.is_closed(task));
+        let known = doubts.open.remove(&task);
+        let Some(found @ Unvouched { run, age: Age::Later(_) | Age::Undated, .. }) = found else {
+            doubts.progressed = known.map(|_| now).or(doubts.progressed);
+            return posts
+                .extend(found.filter(|_| is_closed).and_then(|it| Some((task, it.post()?))));
         };
-        let mut results = Vec::from_iter(doubtful.iter().map(|&(task, run, _)| (task, run)));
-        results.sort_by_cached_key(|&(task, _)| digest_of(&(me, task)));
-        let most = A_LOOK * self.cx.spec().slots as usize;
-        for result in Vec::from_iter(results.into_iter().filter(is_worth_it).take(most)) {
-            let check = Check::new(result, Purpose::Doubt, self.cx.now + HELPING_PATIENCE);
-            self.work.checks.doubts.tried.insert(result.0);
-            self.work.checks.due.push_back(check);
+        let new = Doubt { run, seen: None, overdue: None, is_tried: false };
+        let mut doubt = known.filter(|it| it.run == run).unwrap_or(new);
+        doubt.seen = doubt.seen.or(is_closed.then_some(now));
+        if !doubt.is_tried {
+            doubts.queue.insert((digest_of(&(self.cx.me, task)), task));
         }
+        // Most are settled sooner, and then no other node need date or check them.
+        if doubt.seen.is_some_and(|it| it + ROUND <= now) {
+            let lacks_date = found.age == Age::Undated && !found.is_stored;
+            posts.extend(found.post().or(lacks_date.then_some(Post::Asked)).map(|it| (task, it)));
+            posts.extend(self.unposted_print(task, run).map(|it| (task, Post::Accepted(it))));
+            if self.must_flag(task, found, &mut doubt) {
+                return self.cx.flag(task);
+            }
+        }
+        self.work.checks.doubts.open.insert(task, doubt);
+    }
+
+    fn unposted_print(&self, task: TaskId, run: RunId) -> Option<Print> {
+        let item = self.lookup().result_of(task, run)?;
+        self.cx
+            .ledger
+            .posted_print(task)
+            .is_none()
+            .then_some(Print::of(item.blob.hash, item.lineage()?))
+    }
+
+    /// Keeps two checks ready for each slot.
+    fn check_some(&mut self) {
+        let (checks, now) = (&mut self.work.checks, self.cx.now);
+        if checks.running.values().any(|it| it.purpose == Purpose::Doubt) {
+            checks.doubts.progressed = Some(now);
+        }
+        let ready = checks.due.iter().filter(|it| it.purpose == Purpose::Doubt).count();
+        let mut wanted = (2 * self.cx.spec().slots as usize).saturating_sub(ready);
+        for _ in 0..MOST_TRIES {
+            let doubts = &mut self.work.checks.doubts;
+            let next = if wanted > 0 { doubts.queue.pop_first() } else { None };
+            let Some((_, task)) = next else { return };
+            let Some(&Doubt { run, seen, is_tried: false, .. }) = doubts.open.get(&task) else {
+                continue;
+            };
+            let maker = run.start.node;
+            if !self.may_judge(maker)
+                || self.kind_of(task).is_none_or(|it| self.is_expected_to_differ(&it, maker))
+                || !self.can_check(task, run)
+            {
+                continue;
+            }
+            for output in self.outputs_with(task).into_iter().chain([task]) {
+                let is_compared = output == task || self.lookup().result_of(output, run).is_some();
+                if let Some(doubt) = self.work.checks.doubts.open.get_mut(&output) {
+                    doubt.is_tried |= is_compared;
+                }
+            }
+            let check =
+                Check::new((task, run), Purpose::Doubt, seen.unwrap_or(now) + HELPING_PATIENCE);
+            self.work.checks.due.push_back(check);
+            wanted -= 1;
+        }
+        self.cx.wake_at(now + LOOK_GAP);
     }
 }

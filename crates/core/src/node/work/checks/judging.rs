@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{Check, Purpose};
+use super::{Check, Checks, Purpose};
 use crate::ids::{Hash, NodeId};
 use crate::io::{Notice, Refusal};
-use crate::ledger::checks::{Card, Evidence, LOOK_BACK};
+use crate::ledger::checks::{Evidence, LOOK_BACK};
 use crate::ledger::task::TaskCell;
 use crate::ledger::trust::{Fault, Ruling, Verdict};
 use crate::node::work::WorkMut;
@@ -18,6 +18,12 @@ const PROBATION: u16 = 300;
 const WEIGHING_GAP: Millis = 100;
 /// A faulty node leaves its work to the nodes of which it has word that is no older.
 const STAND_IN_SILENCE: Millis = HOUR;
+
+impl Checks {
+    pub(super) fn has_served_probation(&self) -> bool {
+        self.card.is_faulty && self.card.calm >= PROBATION
+    }
+}
 
 impl WorkMut<'_> {
     pub fn rule(&mut self, node: NodeId, ruling: Ruling) -> Result<(), Refusal> {
@@ -46,15 +52,15 @@ impl WorkMut<'_> {
         let (trust, checks) = (self.cx.ledger.trust(node), &mut self.work.checks);
         let (is_faulty, was_faulty) = (trust.fault().is_some(), checks.is_faulty(node));
         checks.has_news = true;
-        checks.doubts.look_soon();
-        if is_faulty == was_faulty {
-            return;
-        } else if is_faulty {
-            checks.faulty.insert(node, self.cx.now);
+        if is_faulty {
+            checks.faulty.insert(node);
         } else {
             checks.faulty.remove(&node);
             checks.due.retain(|it| it.purpose != Purpose::Doubt || it.run.start.node != node);
-            checks.doubts.forget(node);
+        }
+        self.redoubt_all();
+        if is_faulty == was_faulty {
+            return;
         }
         self.cx.push_soon();
         if node == self.cx.me {
@@ -110,23 +116,22 @@ impl WorkMut<'_> {
         let Verdict { pardons, fault } = self.cx.ledger.trust(self.cx.me).verdict;
         let card = &mut self.work.checks.card;
         if card.pardons != pardons {
-            *card = Card { processor: card.processor, pardons, ..Card::default() };
+            card.pardons = pardons;
+            self.begin_record();
         } else if card.is_faulty == fault.is_some() {
             return;
         }
+        let card = &mut self.work.checks.card;
         (card.is_faulty, card.calm) = (fault.is_some(), 0);
         self.work.checks.picking.look_soon();
         self.publish_card();
     }
 
-    /// Call when none of this node's results is in doubt.
+    /// Call when it is served, and none of this node's results is in doubt.
     pub(super) fn end_probation(&mut self) {
         let (card, me) = (&self.work.checks.card, self.cx.me);
         let trust = self.cx.ledger.trust(me);
-        if card.is_faulty
-            && card.calm >= PROBATION
-            && (card.pardons, trust.ruling()) == (trust.verdict.pardons, Ruling::Judged)
-        {
+        if (card.pardons, trust.ruling()) == (trust.verdict.pardons, Ruling::Judged) {
             self.pardon(me);
             self.cx.notice(Notice::Trusted(me));
         }
@@ -154,14 +159,21 @@ impl WorkMut<'_> {
         }
     }
 
+    /// Whether this node's checks may flag that one's results. One that wavers can find its own mistakes.
+    pub(super) fn may_judge(&self, maker: NodeId) -> bool {
+        self.cx.ledger.fault(self.cx.me).is_none_or(|it| it.wavers && maker == self.cx.me)
+    }
+
     /// Takes a check that has given these hashes twice, or the expected ones.
     pub(super) fn conclude(&mut self, kind: &str, check: &Check, hashes: &[Hash]) {
         let (me, maker, now) = (self.cx.me, check.run.start.node, self.cx.mission_time());
         let (fault, wrong) = (self.cx.ledger.fault(maker), check.outputs(hashes, false));
-        if self.cx.ledger.fault(me).is_some_and(|it| !it.wavers) {
+        if !self.may_judge(maker) {
             return;
         }
-        for it in check.outputs(hashes, true).into_iter().filter(|_| fault.is_some()) {
+        // A faulty node may repeat its mistake, so it bears nothing out.
+        let vouches = fault.is_some() && !self.work.checks.is_faulty(me);
+        for it in check.outputs(hashes, true).into_iter().filter(|_| vouches) {
             self.cx.ledger.add_to_task(it.task, TaskCell::reproduction(it.run));
         }
         if wrong.is_empty() || self.is_expected_to_differ(kind, maker) {
@@ -173,9 +185,13 @@ impl WorkMut<'_> {
             evidence.are_alike(me, maker) && evidence.is_steady(kind, maker)
         };
         for it in wrong.into_iter().filter(|_| is_the_makers_doing) {
-            self.cx.flag(it.task);
+            // Another release may rightly have given other bytes, but then nothing can bear them out.
+            let is_evidence = self.is_evidence(it.task, it.run, it.made);
+            if is_evidence || self.lookup().doubt(it.task).is_some() {
+                self.cx.flag(it.task);
+            }
             let verdict = self.cx.ledger.trust(maker).verdict;
-            if let Some((fault, made)) = verdict.fault.zip(it.made) {
+            if let Some((fault, made)) = verdict.fault.zip(it.made).filter(|_| is_evidence) {
                 let fault = Some(Fault { since: made.saturating_sub(LOOK_BACK), ..fault });
                 self.give_verdict(maker, Verdict { fault, ..verdict });
             }

@@ -96,15 +96,13 @@ impl WorkMut<'_> {
 
     /// What the run's start gave this task on the inputs of `again`.
     fn expected(&self, task: TaskId, run: RunId, again: &Lineage) -> Option<Expected> {
-        let (shelf, name) = (self.storage.shelf(), self.plans[&task.plan].plan.name(task.index));
-        let key = NameKey::of(&name);
-        let stored = shelf.copies(key).iter().map(|&it| shelf.item(it)).find_map(|item| {
-            let made = item.lineage().filter(|it| (it.task, it.run) == (task, run))?;
-            Some((Print::of(item.blob.hash, made), item.made.map(|it| it.time())))
+        let key = NameKey::of(&self.plans[&task.plan].plan.name(task.index));
+        let stored = self.lookup().result_of(task, run).and_then(|item| {
+            Some((Print::of(item.blob.hash, item.lineage()?), self.lookup().time_of(item)))
         });
         let remembered = || {
             self.cx.ledger.task(task).filter(|it| it.accepts(run))?;
-            Some((self.lookup().accepted_print(key, task)?, None))
+            Some((self.lookup().accepted_print(key, task)?, self.cx.ledger.posted_time(task, run)))
         };
         let (print, made) = stored.or_else(remembered)?;
         let had_these_inputs = print.inputs == Print::of(Hash::VOID, again).inputs;
@@ -114,12 +112,11 @@ impl WorkMut<'_> {
     fn launch_check(&mut self, mut check: Check) -> Option<()> {
         let Check { task, run, .. } = check;
         let (sources, lineage) = self.sources_of_check(task, run)?;
-        let cell = self.cx.ledger.task(task)?;
-        if check.purpose == Purpose::Doubt {
-            cell.unvouched_run(run.start.node, self.cx.ledger.fault(run.start.node)?)?;
-        }
         let outputs = Some(self.outputs_with(task)).filter(|it| !it.is_empty());
         let outputs = outputs.unwrap_or_else(|| vec![task]);
+        if check.purpose == Purpose::Doubt {
+            outputs.iter().find_map(|&it| self.lookup().doubt(it))?;
+        }
         check.expected = outputs.into_iter().map(|it| self.expected(it, run, &lineage)).collect();
         let (known, packs) = (&self.plans[&task.plan], sources.packs());
         let (name, block) = (known.plan.name(task.index), known.plan.block(task.index));
