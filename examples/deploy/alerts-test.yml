@@ -28,3 +28,14 @@ tests:
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 110m, exp_samples: [{ value: 2 }] }
       - { expr: count(ALERTS), eval_time: 170m, exp_samples: [] }
+  - name: An earlier plan alerts when its tasks become late or flagged, and not as it joins the sum
+    interval: 1m
+    input_series:
+      - { series: 'corvid_late_tasks{plan="1"}', values: 3x100 stale }
+      - { series: 'corvid_flagged_tasks{plan="1"}', values: 3x100 stale }
+      - { series: 'corvid_late_tasks{plan="earlier"}', values: _x101 3x100 4x100 }
+      - { series: 'corvid_flagged_tasks{plan="earlier"}', values: _x101 3x100 4x100 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 110m, exp_samples: [] }
+      - { expr: count(ALERTS), eval_time: 210m, exp_samples: [{ value: 2 }] }
+      - { expr: count(ALERTS), eval_time: 270m, exp_samples: [] }

@@ -55,6 +55,19 @@ groups:
           max by (plan, name) (corvid_flagged_tasks) <= max by (plan, name) (last_over_time(corvid_flagged_tasks[1d] offset 1h))
         annotations:
           summary: "Tasks of {{ $labels.name }} were flagged. See `corvid status`."
+      # The sum over earlier plans also rises as a plan joins it, but then the sum over all does not.
+      - alert: CorvidEarlierTasksLate
+        expr: >
+          sum by (instance) (corvid_late_tasks{plan="earlier"}) > max_over_time(sum by (instance) (corvid_late_tasks{plan="earlier"} or 0 * corvid_late_tasks)[1d:1m] offset 1h)
+          and sum by (instance) (corvid_late_tasks) > max_over_time(sum by (instance) (corvid_late_tasks)[1d:1m] offset 1h)
+        annotations:
+          summary: "Tasks of an earlier plan were accepted after their deadline."
+      - alert: CorvidEarlierResultsDiffer
+        expr: >
+          sum by (instance) (corvid_flagged_tasks{plan="earlier"}) > max_over_time(sum by (instance) (corvid_flagged_tasks{plan="earlier"} or 0 * corvid_flagged_tasks)[1d:1m] offset 1h)
+          and sum by (instance) (corvid_flagged_tasks) > max_over_time(sum by (instance) (corvid_flagged_tasks)[1d:1m] offset 1h)
+        annotations:
+          summary: "Tasks of an earlier plan were flagged. See `corvid flags`."
       - alert: CorvidNodeFaulty
         expr: max by (node) (corvid_node_faulty) > 0
         annotations:
