@@ -1,7 +1,7 @@
 # Swarm seeds in which spot checks go wrong
 
 **Found by** new swarm seeds on ca5e3d19, after the audit's excuse for a steady kind that is said to vary was narrowed to [the stated limit](../decisions/checks.md#limits).
-The code was frozen, so all of these are open. No excuse was widened. The tests are in crates/sim/tests/sim/checks.rs.
+All but the last are fixed, and the accounts are of the code before that. No excuse was widened. The tests are in crates/sim/tests/sim/checks.rs.
 
 A case stops at its first violation. To see what follows, a scratch build printed the cards and played on. "Wrong" counts accepted results with their dependents.
 
@@ -26,12 +26,12 @@ as with rovers of one make and one lander of another. The written case, of four 
 | 2545060563 | 70,968 | 71,670 | 13 | 4, all withdrawn by a planner | 71,583, and 3 |
 | 2045060282 | 34,537 | 35,959 | 30 | 7, [as below](#a-node-that-wavers-clears-what-its-stuck-bit-spoilt) | **none** before the case ends, and 11 of 11 |
 
-**Fix, not applied.** In [the patch](spot-check-seeds-that-fail.patch), the odd node must also differ from a third, unless the other has no like either. With both of its changes, the five seeds of this section and the next pass,
-and the 20 earlier tests of checks.rs end as before. It has had no other test, and no swarm. Why 2045060282 then has no verdict was not traced.
+**Fix.** With the patch that is now applied, the odd node must also differ from a third, unless the other has no like either. With both of its changes, the five seeds of this section and the next pass,
+and the 20 earlier tests of checks.rs end as before. Why 2045060282 then has no verdict was not traced.
 
 **Wrong guess.** A first form asked that only of an odd checker. The stuck rover also contradicts the lander's results, so 1,636 stayed unflagged.
 
-**Test.** `known_issue_a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own`.
+**Test.** `a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own`.
 
 ## A faulty checker's wavering is put down to a sound node's data
 
@@ -42,12 +42,12 @@ Rover-3 spoils a fifth of its runs. It wavered on 7 of 13 results of lander-1, a
 
 **What a user sees.** "The bytes of kind K differ between runs", of a steady program. Checks of that sound node's results no longer count. The warning stood when the case ended.
 
-**Wrong results stand unflagged,** 15 of 17, but not for this cause. Rover-3's only like is unsure, so it is [never blamed](../decisions/checks.md#limits), and the patch leaves the same 15.
+**Wrong results stand unflagged,** 15 of 17, but not for this cause. Rover-3's only like is unsure, so it was [never blamed](#nodes-whose-runs-are-unsure), and the patch leaves the same 15.
 
-**Fix, not applied.** The patch counts a checker's contradictions of itself among its differences elsewhere. That makes this rarer, and does not rule it out.
+**Fix.** The patch counts a checker's contradictions of itself among its differences elsewhere. That makes this rarer, and does not rule it out.
 Asking that a second node wavers on the same results failed `a_rover_that_is_blamed_for_its_data_is_cleared_by_the_next_node_that_has_them`.
 
-**Test.** `known_issue_a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data`, which is the seed.
+**Test.** `a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data`, which is the seed.
 
 ## A node that wavers clears what its stuck bit spoilt
 
@@ -58,9 +58,9 @@ Of its seven unflagged results, one was wrong and had an equal run. Three had no
 
 **What a user sees.** The node is faulty, and nothing is in doubt. **Wrong results stand unflagged:** 6 of 27 in the test, where each fault spoils a fifth.
 
-**No fix was tried.** If only other nodes could clear a result, more right ones would be flagged after 12 hours.
+**Fix.** Only a sound node clears a result. At first that had 981 results flagged for 39 wrong ones, so [prints are posted](../decisions/doubts.md) for other nodes to check.
 
-**Test.** `known_issue_a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt`.
+**Test.** `a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt`.
 
 ## A process is checked once for each of its outputs
 
@@ -71,9 +71,25 @@ The trace does not say for which purpose each check was drawn, so the seed only 
 A written case with 300 or 600 processes and a rover that spoils every run breaks the audit's rule with three outputs and with eight, and not with one.
 
 **What a user sees.** Some more checks while a node is in question: 40,260 slot seconds with three outputs, against 39,003 with one. No wrong result stayed unflagged after the verdict in those cases.
-Such checks also count as separate evidence. Whether that can blame a sound node was not measured. No fix was tried.
+Such checks also count as separate evidence. Whether that can blame a sound node was not measured.
 
-**Test.** `known_issue_a_process_is_not_checked_once_for_each_of_its_outputs`.
+**Fix.** Checks are drawn and remembered by process. In seed 2345091039, a pardon of any node also made each node forget which results in doubt it had tried. That is now kept with each result.
+
+**Tests.** `a_process_is_not_checked_once_for_each_of_its_outputs`, and `a_pardon_of_one_node_does_not_have_another_s_results_checked_again` in distrusts.rs.
+
+## Nodes whose runs are unsure
+
+**A stuck bit on such a node was never found.** It made no checks, so it had no card, and others checked only nodes that had one. Mending that changed nothing, as before.
+The cards then showed why: a second node had contradicted nearly all its wrong results, and flagged results were never drawn, so all eight checks agreed. An unsure run that its node has repeated is now drawn, flagged or not.
+
+**Nor was a wavering node whose likes are all unsure,** for lack of controls. An unsure check now counts: as an agreement, or as *unclear* if it differs.
+That is held against no node, and counts as a difference among the controls, so it can only make a verdict harder.
+
+**Tests.** `a_stuck_bit_is_found_on_a_node_whose_runs_are_unsure` and `a_node_that_wavers_is_found_though_its_likes_are_all_unsure`. A stuck bit that only unsure nodes can check is still not found.
+
+## Faults on a quarter of like nodes
+
+They passed for a kind that varies. That now takes differences on over half of the like nodes that have checked it. The test is `two_faulty_nodes_of_five_are_found`.
 
 ## A sole host with a stuck bit
 

@@ -12,11 +12,11 @@ that arrive. It picks only results whose inputs it has, so a check needs no toke
   result. Only wavering counts against the checker, or a program that prints the date would get a node blamed after midnight.
 - **A difference opens a question.** The suspect checks until 200 agree or 24 differ, and its likes supply controls. Their older
   agreements are thrown away, since a new plan's arguments may be what makes a kind vary.
-- **Likes** have the same processor, features and number of threads. A node with none is never blamed.
+- **Likes** have the same model of processor and instruction sets. A node with none is never blamed.
 - **The verdict** takes a chance of under 1 in a million by Fisher's test, or 1 in a billion on the word of one other node.
   Any node may write it, so it needs neither the suspect nor its disk.
 - **Its results are then in doubt,** back to a sol before the earliest wrong one. Any node with the inputs clears or flags them.
-  After 12 hours a home flags the rest. The mark that clears a run says that it equals itself, which no rule of voting reads.
+  After 12 hours [the rest is flagged](doubts.md). The mark that clears a run says that it equals itself, which no rule of voting reads.
 - **It leaves its tasks to others** while it has word of them that is under an hour old, and until the deadline. What it does run is unsure.
 - **Trust returns** after 300 checks in a row that agree. A stuck node must agree with other nodes' results.
 
@@ -79,21 +79,18 @@ Shuffling stays because Fisher's test assumes it. No test fails without it.
 ## Limits
 
 - Detection counts runs. A node that makes a few results a sol takes weeks, and a stuck bit takes about 300 results over the share that it spoils.
-- Others check a node only once it has made a check itself. On real nodes, 1,498 results of a stuck rover went unseen in a first burst of under
-  half an hour, and came into doubt with the next plan. A node whose runs are all unsure makes no checks, so its stuck bit is never found.
+- Others check a node once it has made 50 results of a kind, or has run for three hours. A stuck bit that only unsure nodes can check is never found.
 - Nobody stores a lone lander's results with their inputs, so its stuck bit gives only the warning. So do two stuck rovers with one accuser.
 - A kind that varies on one rover's data gets that rover blamed until another node runs those tasks. If each host has its own bytes there, it looks
   like a stuck bit, and 994 right results were flagged. A third node could tell, but none is asked.
-- A node with a processor of its own is not blamed for wavering, since a program may vary only there. Nor is a sure node whose likes are all unsure:
-  they supply no controls, unless the kind checks its writes.
-- Faults on a quarter of like nodes, and at least two, look like a varying kind. That one fault can do so beside a sound node with no like is [a bug](../bugs/spot-check-seeds-that-fail.md).
+- A node with a processor of its own is not blamed for wavering, since a program may vary only there.
+- Faults on over half of like nodes, and at least two, look like a varying kind.
 - One difference costs each node up to some hundred checks, which was 20 to 45% of slot time in five-node fleets with 4,400 to 6,000 tasks.
 - A varying kind cannot be checked, so a faulty node's results of it are all flagged.
-- A faulty node that is cut off for 12 hours after its verdict is known gets right results flagged too.
 
-### Attempts at three of those
+### Attempts at three limits
 
-The switches are in [a patch](../bugs/open-wrong-results.patch) on d3bf1e80. Each was run on the 19 tests of `checks.rs`, and not in the swarm or at full size.
+The first two [have since been fixed](../bugs/spot-check-seeds-that-fail.md#nodes-whose-runs-are-unsure). The switches are in [a patch](../bugs/open-wrong-results.patch) on d3bf1e80. Each was run on the 19 tests of `checks.rs`, and not in the swarm or at full size.
 
 | Limit, and its test | Tried | What happened |
 | --- | --- | --- |
