@@ -214,6 +214,7 @@ class Client:
             flagged=headers.get("corvid-flagged") == "true",
             uncompared=headers.get("corvid-uncompared") == "true",
             outdated=headers.get("corvid-outdated") == "true",
+            in_doubt=headers.get("corvid-in-doubt") == "true",
             edition=edition,
             revised=self.latest(plain) != plain
             if edition

@@ -421,6 +421,7 @@ class Content:
     revised: bool = False
     uncompared: bool = False
     outdated: bool = False
+    in_doubt: bool = False
 
 
 class Sealed(TypedDict):

@@ -402,6 +402,7 @@ fn content(response: &Response) -> Option<Content> {
         // A node of 0.2.0 does not say.
         flagged: header(headers::FLAGGED) == Some("true"),
         uncompared: header(headers::UNCOMPARED) == Some("true"),
+        in_doubt: header(headers::IN_DOUBT) == Some("true"),
         revised: header(headers::REVISED) == Some("true"),
         outdated: header(headers::OUTDATED) == Some("true"),
         empty: header(headers::EMPTY) == Some("true"),

@@ -49,6 +49,8 @@ pub mod headers {
     pub const OUTDATED: &str = "corvid-outdated";
     /// `true` for a result that has yet to be compared with one that was accepted elsewhere.
     pub const UNCOMPARED: &str = "corvid-uncompared";
+    /// `true` for an accepted result that only a faulty node has made.
+    pub const IN_DOUBT: &str = "corvid-in-doubt";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";
     /// Of a put that is sent in chunks: the least that it will take, in bytes.

@@ -22,6 +22,7 @@ const NOTES = {
   uncompared: "It has yet to be compared with a result accepted elsewhere.",
   withdrawn: "It is withdrawn.",
   flagged: "It is flagged.",
+  "in-doubt": "It is in doubt: only a faulty node has made it.",
   revised: "A revision has replaced it.",
   outdated: "It is built on a result that a revision has replaced.",
 };

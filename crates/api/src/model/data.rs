@@ -137,6 +137,9 @@ pub struct Content {
     /// A result with this name was accepted elsewhere, and may prove to differ from this one.
     #[serde(default)]
     pub uncompared: bool,
+    /// Only a faulty node has made it. A check will bear it out, or it will be flagged.
+    #[serde(default)]
+    pub in_doubt: bool,
     /// A revision has replaced or dropped it, or revisions that were made apart both claim its place.
     #[serde(default)]
     pub revised: bool,

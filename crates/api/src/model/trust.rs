@@ -39,7 +39,7 @@ pub struct Trust {
 pub struct Varying {
     /// `name`, or `name@version`.
     pub kind: String,
-    /// Its bytes differ only between processors or thread counts.
+    /// Its bytes differ only between processors.
     pub by_processor: bool,
     /// A task, with the file and offset at which two of its runs differed, if a node had both.
     pub difference: Option<String>,

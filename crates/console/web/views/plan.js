@@ -80,6 +80,12 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     ),
     plan.edition_of && aboutEdition(plan),
     unread && aboutUnread(unread),
+    plan.in_doubt > 0 &&
+      h(
+        "p.warning",
+        `Only a faulty node has made ${count(plan.in_doubt, "result")}. ` +
+          "Each will be borne out by a check, or flagged.",
+      ),
     ...(plan.varying ?? []).map(({ text }) => h("p.warning", `Note that ${text}.`)),
     h("div.tiles", states.map(stateTile), source.live && lateTile(plan), invalidTiles(plan)),
     revisions,

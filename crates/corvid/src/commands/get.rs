@@ -234,6 +234,9 @@ async fn write_one(
     if content.withdrawn {
         output.note(format!("{name} is withdrawn."));
     }
+    if content.in_doubt {
+        output.note(format!("{name} is in doubt: only a faulty node has made it."));
+    }
     if content.flagged {
         output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
     }
@@ -272,6 +275,8 @@ struct Report {
     withdrawn: u64,
     /// Results that were written, and are flagged.
     flagged: u64,
+    /// The same for those that only a faulty node has made.
+    in_doubt: u64,
     /// The same for those that a revision has replaced.
     revised: u64,
     /// The same for those that are built on one that a revision has replaced.
@@ -289,6 +294,7 @@ struct Report {
 impl Report {
     fn count_doubts(&mut self, content: &Content) {
         self.flagged += u64::from(content.flagged);
+        self.in_doubt += u64::from(content.in_doubt);
         self.revised += u64::from(content.revised);
         self.outdated += u64::from(content.outdated);
         self.written_withdrawn += u64::from(content.withdrawn);
@@ -454,6 +460,7 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.provisional, "provisional, written as NAME.provisional"),
             (report.moved, "written as NAME.result, since other results need the path NAME"),
             (report.flagged, "written, but flagged; see `corvid flags`"),
+            (report.in_doubt, "written, but in doubt: only a faulty node has made them"),
             (report.written_withdrawn, "written, but withdrawn"),
             (
                 report.revised,

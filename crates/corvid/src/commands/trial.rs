@@ -145,6 +145,7 @@ fn keep(args: &Args, &(Blob { hash, size, tree }, ref path): &Stored) -> anyhow:
         withdrawn: false,
         flagged: false,
         uncompared: false,
+        in_doubt: false,
         revised: false,
         outdated: false,
     };

@@ -79,6 +79,8 @@ fn a_node_that_computes_wrongly_is_named_with_its_results_in_doubt() {
     let names = Vec::from_iter(doubtful.map(|it| it["name"].as_str().unwrap()));
     assert!(names.iter().all(|it| it.starts_with("t/4/")), "{names:?}");
     basin.run("r1", &format!("why {}", names[0])).says("in doubt, because only r4 made it");
+    let get = format!("get {}", names[0]);
+    basin.until("r1", &get, |ran| ran.mentions("is in doubt: only a faulty node has made it"));
     let page = metrics(&basin);
     assert!(page.contains("faulty{node=\"r3\"} 0\ncorvid_node_faulty{node=\"r4\"} 1\n"), "{page}");
     assert!(!page.contains("corvid_results_in_doubt 0\n"), "{page}");

@@ -33,6 +33,7 @@ use crate::handle::{Handle, on_disk};
         ("corvid-tree" = bool, description = "Whether the bytes are the archive of a folder"),
         ("corvid-withdrawn" = bool, description = "Whether it, or what it was built on, was withdrawn"),
         ("corvid-flagged" = bool, description = "Whether its name has a flag"),
+        ("corvid-in-doubt" = bool, description = "Whether only a faulty node has made it, and no check has borne it out"),
         ("corvid-uncompared" = bool, description = "Whether it has yet to be compared with a result that was accepted elsewhere"),
     ))),
 )]
@@ -75,6 +76,7 @@ pub async fn get(
         (headers::TREE, content.tree.to_string()),
         (headers::WITHDRAWN, content.withdrawn.to_string()),
         (headers::FLAGGED, content.flagged.to_string()),
+        (headers::IN_DOUBT, content.in_doubt.to_string()),
         (headers::UNCOMPARED, content.uncompared.to_string()),
     ];
     Ok((described, Body::from_stream(stream::iter(first.map(Ok)).chain(chunks))).into_response())
@@ -184,6 +186,7 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         revised: validity.replaced || validity.forked,
         outdated: validity.outdated.is_some(),
         flagged: !node.is_sound(&dataset),
+        in_doubt: dataset.item.lineage().is_some_and(|made| node.is_in_doubt(made.task)),
         uncompared: node.is_uncompared(&query.name),
     };
     Ok((content, dataset.extent))

@@ -78,7 +78,7 @@ pub struct PlanStatus {
     pub counts: Counts,
     /// Tasks with two results that differ, or one gathered from a short list, in any state.
     pub flagged: u32,
-    /// Accepted results that only a faulty node has made, and that are not flagged yet. The count is up to half an hour old.
+    /// Accepted results that only a faulty node has made, and that are not flagged yet.
     #[serde(default)]
     pub in_doubt: u32,
     /// Those of its kinds whose bytes vary.
