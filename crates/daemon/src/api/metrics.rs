@@ -31,8 +31,8 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
         api.turns.view_threads.run(u64::MAX, move || catalog.unsaved()).await;
     page.gauge("unsaved_datasets", "Datasets of which only this node's copy is known.", unsaved);
     page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
-    let (plans, filed_tasks) = api.recent_plans(ENDED_PLANS).await?;
-    add_plans(&mut page, plans.into_iter().map(Series::of).collect(), filed_tasks);
+    let (plans, filed) = api.recent_plans(ENDED_PLANS).await?;
+    add_plans(&mut page, plans.into_iter().map(Series::of).collect(), filed);
     for (name, kind, help, value) in api.handle.counters().all() {
         // Prometheus asks for base units.
         let (name, value) = match name.strip_suffix("_microseconds") {
@@ -200,10 +200,10 @@ impl Series {
 }
 
 /// Takes the plans oldest first. Those that ended long ago are added up, so that sums stay right.
-fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
+fn add_plans(page: &mut Page, all: Vec<Series>, [filed_tasks, late]: [u64; 2]) {
     let (mut plans, mut ended) = (Vec::new(), 0);
     let tasks = TaskState::ALL.map(|it| if it == TaskState::Accepted { filed_tasks } else { 0 });
-    let mut earlier = Series { plan: "earlier".into(), tasks, ..Series::default() };
+    let mut earlier = Series { plan: "earlier".into(), tasks, late, ..Series::default() };
     for plan in all.into_iter().rev() {
         ended += usize::from(!plan.is_open);
         if plan.is_open || ended <= ENDED_PLANS {
@@ -288,7 +288,7 @@ mod tests {
                 ..Series::default()
             };
             let mut page = Page::default();
-            add_plans(&mut page, (0..plans).map(plan).collect(), 0);
+            add_plans(&mut page, (0..plans).map(plan).collect(), [0; 2]);
             page.0
         };
         let many = page(1000);

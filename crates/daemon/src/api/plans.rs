@@ -92,7 +92,7 @@ impl Api {
     }
 
     /// All but filed plans that are not among the `latest`, and the number of accepted tasks in those.
-    pub async fn recent_plans(&self, latest: usize) -> Result<(Vec<PlanStatus>, u64)> {
+    pub async fn recent_plans(&self, latest: usize) -> Result<(Vec<PlanStatus>, [u64; 2])> {
         let take = move |node: &Inspector| Ok((node.recent_states(latest), Facts::of(node)));
         let view = self.study(true, take, |((plans, earlier), facts), as_of| {
             (statuses(plans, &facts, as_of), earlier)

@@ -29,6 +29,12 @@ impl Lattice for Late {
 }
 
 impl Ledger {
+    pub fn late_tasks(&self, plan: PlanId) -> u32 {
+        let all = self.tasks(plan, 0..self.header(plan).map_or(0, |it| it.tasks));
+        let late = all.filter(|(_, cell)| cell.timing == Timing::Late);
+        late.map(|(tasks, _)| tasks.len() as u32).sum::<u32>() + self.untimed_late_tasks(plan)
+    }
+
     /// How many of the tasks of [`Timing::Unknown`] were late.
     pub fn untimed_late_tasks(&self, plan: PlanId) -> u32 {
         match self.unfolded(ShardKey::Late(plan)) {

@@ -33,6 +33,9 @@ pub struct Entry<'a> {
     /// In mission time. It follows the rest, and a note from before disk format 1.7 lacks it.
     #[serde(skip)]
     pub filed: Millis,
+    /// How many of its tasks were late. It follows that, and a note from before disk format 1.9 lacks it.
+    #[serde(skip)]
+    pub late: u32,
 }
 
 /// What a stalled plan waits for, with prefixes for its names.
@@ -65,6 +68,8 @@ pub struct Filed {
     by_homes: BTreeMap<SmallVec<[NodeId; 2]>, Dated>,
     /// When each was last filed. This too goes on listing a plan that is taken back.
     dates: BTreeMap<PlanId, Millis>,
+    /// The counts of late tasks, of those that have any.
+    late: BTreeMap<PlanId, u32>,
     plans: usize,
     tasks: u64,
 }
@@ -85,6 +90,7 @@ impl Filed {
             stalled,
             by_homes,
             dates: BTreeMap::new(),
+            late: BTreeMap::new(),
             plans,
             tasks,
         }
@@ -101,6 +107,10 @@ impl Filed {
 
     pub fn task_count(&self) -> u64 {
         self.tasks
+    }
+
+    pub fn late(&self) -> &BTreeMap<PlanId, u32> {
+        &self.late
     }
 
     /// In no order.
@@ -188,7 +198,11 @@ impl Filed {
     }
 
     /// [`Self::sort`] must follow.
-    pub fn add(&mut self, id: PlanId, Entry { header, prefixes, stall, filed, .. }: &Entry<'_>) {
+    pub fn add(
+        &mut self,
+        id: PlanId,
+        Entry { header, prefixes, stall, filed, late, .. }: &Entry<'_>,
+    ) {
         if let Some(StallEntry { awaited, needed, fleet_digest, .. }) = stall {
             for prefix in awaited {
                 self.awaited.add(prefix, id);
@@ -205,6 +219,7 @@ impl Filed {
         self.by_homes.entry(header.homes.clone()).or_default().push((header.submitted, id));
         let date = self.dates.entry(id).or_default();
         *date = (*date).max(*filed);
+        self.late.extend((*late > 0).then_some((id, *late)));
         self.plans += 1;
         self.tasks += u64::from(header.tasks);
     }
@@ -228,6 +243,7 @@ impl Filed {
             dated.remove(place);
         }
         self.stalled.remove(&id);
+        self.late.remove(&id);
         self.plans -= 1;
         self.tasks -= u64::from(known.header.tasks);
         Some(known)

@@ -219,22 +219,27 @@ impl Inspector<'_> {
     }
 
     /// As [`Self::plan_states`], but it may leave out any finished plan that is not among the `latest`
-    /// of them. Gives the number of tasks in those too, which are all accepted, and none flagged,
-    /// withdrawn or outdated.
-    pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, u64) {
+    /// of them. Gives the numbers of tasks and of late ones in those too, which are all accepted, and
+    /// none flagged, withdrawn or outdated.
+    pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, [u64; 2]) {
         if self.taint().has_flags() {
-            return (self.plan_states(), 0);
+            return (self.plan_states(), [0; 2]);
         }
         let filed = &self.node.plans.filed;
         let recent = filed.by_homes().flat_map(|(_, dated)| dated.iter().rev().take(latest));
         let invalid = self.taint().invalid_plans().into_iter().filter(|&id| filed.has(id));
         let ids =
             BTreeSet::from_iter(recent.map(|&(_, id)| id).chain(filed.stalled()).chain(invalid));
+        let late = filed.late().iter().filter(|it| !ids.contains(it.0));
+        let late = late.map(|(_, &count)| u64::from(count)).sum();
         let mut states = Vec::from_iter(ids.into_iter().filter_map(|id| self.bare_state(id)));
         let shown: u64 = states.iter().map(|state| u64::from(state.header.tasks)).sum();
         states.extend(self.unfiled_states());
         states.sort_unstable_by_key(|state| (state.header.submitted, state.id));
-        (states.into_iter().map(|state| self.defined(state)).collect(), filed.task_count() - shown)
+        (
+            states.into_iter().map(|state| self.defined(state)).collect(),
+            [filed.task_count() - shown, late],
+        )
     }
 
     /// How many plans do not doze. The node's memory follows this.

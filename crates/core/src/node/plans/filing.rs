@@ -37,7 +37,8 @@ fn abridge_for<'n>(register: &Register, names: &'n BTreeSet<String>) -> Vec<&'n 
 
 fn entry_in(note: &[u8]) -> Entry<'_> {
     let (entry, rest) = postcard::take_from_bytes(note).expect("it was encoded here");
-    Entry { filed: postcard::from_bytes(rest).unwrap_or(Millis::MAX), ..entry }
+    let (filed, rest) = postcard::take_from_bytes(rest).unwrap_or((Millis::MAX, &[]));
+    Entry { filed, late: postcard::from_bytes(rest).unwrap_or(0), ..entry }
 }
 
 impl PlansMut<'_> {
@@ -105,8 +106,9 @@ impl PlansMut<'_> {
                 fleet_digest: filed.fleet_digest(&self.cx.ledger),
             }),
             filed: self.cx.mission_time(),
+            late: self.cx.ledger.late_tasks(plan),
         };
-        postcard::to_stdvec(&(&entry, entry.filed)).expect("an entry is plain data")
+        postcard::to_stdvec(&(&entry, entry.filed, entry.late)).expect("an entry is plain data")
     }
 
     fn note_leases(&mut self, entry: &Entry<'_>) {

@@ -231,6 +231,23 @@ fn unfinished(more: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
     Ok(world)
 }
 
+#[test]
+fn late_tasks_still_count_once_their_plan_is_filed() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{1..5}'\nkind = 'work'\nruntime = '10m'\n\
+                output_size = '1 kB'\ndeadline = '1m'";
+    let mut world = Script::new().landers(1).submit("lander-1", plan).start();
+    let [lander] = world.ids(["lander-1"]);
+    world.run_until(4 * SOL)?;
+    for _ in 0..2 {
+        let (states, left_out) = look(&world, lander).recent_states(0);
+        assert_eq!((states.len(), left_out), (0, [5, 5]));
+        assert_eq!(look(&world, lander).recent_states(1).1, [0, 0]);
+        world.inject(lander, FaultKind::Crash { lasting: HOUR / 60 });
+        world.run_for(HOUR)?;
+    }
+    Ok(())
+}
+
 fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
     let world = unfinished("")?;
     for node in world.scenario().fleet.ids() {
