@@ -50,7 +50,8 @@ impl Node {
                 | Record::Remains(..) => old_names.push(record),
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
                 Record::Number(_) | Record::Authority(_) => {}
-                Record::Standby { .. } | Record::Bare(_) => {}
+                Record::Standby { pack, first } => self.storage.load_standby(pack, first),
+                Record::Bare(_) => {}
                 Record::Spending(spending) => self.work_mut().resume_spending(spending),
                 Record::Unoffered(packs) => self.storage.load_unoffered(packs),
                 Record::SavedChecks(saved) => self.work_mut().load_checks(&saved),

@@ -2,6 +2,7 @@
 
 mod crossings;
 mod renewals;
+mod standbys;
 
 use corvid_core::ids::TaskId;
 use corvid_core::io::{Command, Event, Refusal, Staged};

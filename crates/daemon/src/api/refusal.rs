@@ -65,7 +65,7 @@ impl From<NameError> for Refused {
 impl From<Refusal> for Refused {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::Full { .. } => Code::Full,
+            Refusal::Full { .. } | Refusal::FullForRepeat(_) => Code::Full,
             Refusal::NameTaken(_)
             | Refusal::OtherAttributes(_)
             | Refusal::HigherPriority(..)

@@ -35,6 +35,7 @@ mod planted;
 mod relays;
 mod releasing;
 mod repairing;
+mod reserve;
 mod runway;
 mod salvage;
 mod scheduling;

@@ -1,5 +1,7 @@
 //! What rests on two landers or archives is also cached on a third, while that costs nothing.
 
+mod ladder;
+
 use corvid_core::figures::ThirdsHindrance;
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;

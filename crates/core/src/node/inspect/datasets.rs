@@ -279,7 +279,7 @@ impl<'a> Inspector<'a> {
     pub fn room_to_put(&self, name: &str, size: u64) -> u64 {
         let cx = &self.node.cx;
         let room = self.node.storage.room_for_raw(cx, cx.full_size(size));
-        let free = (room + self.node.storage.unoffered_bytes(cx)) / cx.data_scale;
+        let free = (room + self.node.storage.expendable_bytes(cx)) / cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 

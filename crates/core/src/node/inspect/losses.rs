@@ -75,7 +75,9 @@ impl Inspector<'_> {
                 found += seqs.len() as u32;
             }
         });
-        found + self.node.storage.shelf().packs().filter(|it| it.open).count() as u32
+        let storage = &self.node.storage;
+        let open = storage.shelf().packs().filter(|it| it.open).map(|it| it.manifest.id);
+        found + open.filter(|&pack| storage.pack_behind(pack) == pack).count() as u32
     }
 
     /// For each team, the saved packs that only its own rovers keep. It takes a pass over all copy tokens.

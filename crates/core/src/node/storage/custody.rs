@@ -169,6 +169,9 @@ impl StorageMut<'_> {
         self.storage.stowing.forget(pack);
         self.storage.stowing.spent.forget(pack);
         if stored.open {
+            if self.storage.packing.first_of(pack).is_some() {
+                self.cx.write(Write::Delete(RecordKey::Standby(pack)));
+            }
             self.storage.packing.abandon(pack);
             self.delete_open_items(pack, 0..stored.manifest.items.len() as u32);
         } else {

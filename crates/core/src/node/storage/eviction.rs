@@ -1,4 +1,4 @@
-//! Which copies are deleted to make room, and in what order.
+//! Deleting copies that others keep: when room is made, and which copies of a [rung](super::ladder) go first.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::StorageMut;
 use super::custody::thirds::Worth;
 use super::holds::Hold;
+use super::ladder::{Claim, Rung};
 use super::reclaimable::{Class, Entry};
 use super::room::Tenant;
 use crate::fleet::Role;
@@ -14,7 +15,6 @@ use crate::io::{Effect, Notice, PacksToClear};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::guards::assert_may_evict;
 use crate::node::shelf::Stored;
-use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
@@ -33,7 +33,7 @@ const TIME_TO_TELL: Millis = 5 * SECOND;
 
 /// How far an eviction goes among the copies that may be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum EvictionLevel {
+pub(super) enum EvictionLevel {
     Cached,
     /// Also results that were delivered here, and that clients have had their time to read.
     Delivered,
@@ -51,19 +51,6 @@ enum EvictionLevel {
     Stranded,
 }
 
-impl Tenant {
-    fn level(self) -> EvictionLevel {
-        match self {
-            Self::Guest | Self::GuestResult | Self::Overflow | Self::Passing | Self::Cache => {
-                EvictionLevel::Cached
-            }
-            Self::Repair | Self::Asked => EvictionLevel::Needed,
-            Self::Output => EvictionLevel::Pinned,
-            Self::Instrument => EvictionLevel::Stranded,
-        }
-    }
-}
-
 impl StorageMut<'_> {
     /// New bytes reach the disk before the node hears of them. So where the file system runs out
     /// before the allowance does, their room has to be made ahead of time.
@@ -74,35 +61,32 @@ impl StorageMut<'_> {
         if self.taken_bytes() + ample > file_system_bytes {
             self.free_stowed_room(ample);
         }
-        for (level, free) in [
-            (EvictionLevel::Cached, ample),
-            (EvictionLevel::Needed, ample / 4),
-            (EvictionLevel::Pinned, ample / 4),
-            (EvictionLevel::Announced, ample / 16),
-        ] {
-            let short = |this: &Self| this.booked_bytes() + free > file_system_bytes;
-            if level == EvictionLevel::Needed {
-                self.drop_partials_while(|_, _| true, |it| short(it) && it.has_ample_partials());
-                self.reclaim_while(Class::Undrained, short);
-            }
-            if short(self) {
-                self.evict_while(level, short);
-            }
+        let short = |free| move |this: &Self| this.booked_bytes() + free > file_system_bytes;
+        if short(ample)(self) {
+            self.evict_while(EvictionLevel::Cached, short(ample));
+        }
+        for (top, free) in [(Rung::Pinned, ample / 4), (Rung::Announced, ample / 16)] {
+            self.climb(top, None, short(free), short(free));
         }
     }
 
+    fn is_over(&self) -> bool {
+        self.booked_bytes() > self.storage.capacity(self.cx)
+    }
+
+    fn clear_excess(&mut self, top: Rung) {
+        self.climb(top, None, Self::is_over, Self::is_over);
+    }
+
     pub(super) fn clear_for_arrivals(&mut self) {
-        let over = |this: &Self| this.booked_bytes() > this.storage.capacity(this.cx);
-        if over(self) {
-            self.evict_cache_while(0, over, over);
-        }
+        self.clear_excess(Rung::Undrained);
         self.clear_file_system();
     }
 
     /// Makes what room it can for puts whose bytes have yet to come, if the file system needs that.
     pub fn clear_for_puts(&mut self, bytes: u64) {
         if self.storage.file_system_margin(self.cx).is_some()
-            && self.make_room_for_raw(bytes).is_err()
+            && self.evict_for(bytes, Tenant::Instrument).is_err()
         {
             let most = self.storage.room_for_raw(self.cx, bytes);
             _ = self.evict_for(bytes.min(most), Tenant::Instrument);
@@ -176,6 +160,7 @@ impl StorageMut<'_> {
         }
         let mut most = self.storage.room_for(self.cx, tenant);
         if tenant == Tenant::Instrument && bytes > most {
+            most += self.storage.expendable_bytes(self.cx);
             let mut marked = self.unwanted_marked_copies();
             while bytes > most
                 && let Some((_, size)) = marked.next()
@@ -191,71 +176,26 @@ impl StorageMut<'_> {
         let short = |this: &Self, bytes: u64| {
             this.booked_bytes() + bytes > this.storage.capacity_for(this.cx, tenant)
         };
+        let ample = bytes + self.storage.capacity(self.cx) / EXTRA_SHARE;
+        let claim = Some(Claim { tenant, bytes: bytes - margin });
+        self.climb(tenant.top(), claim, |it| short(it, ample), |it| short(it, bytes));
         if short(self, bytes) {
-            self.drop_partials_while(Self::is_needless, |this| short(this, bytes));
-        }
-        if short(self, bytes) {
-            let ample = bytes + self.storage.capacity(self.cx) / EXTRA_SHARE;
-            self.evict_cache_while(bytes - margin, |it| short(it, ample), |it| short(it, bytes));
-        }
-        if short(self, bytes) {
-            self.drop_partials_while(|_, _| true, |this| short(this, bytes));
-        }
-        if tenant == Tenant::Instrument {
-            self.clear_for_instrument(|this| short(this, bytes));
-        }
-        // What this node has a use for comes back, so it must not go unless that makes the room.
-        if short(self, bytes)
-            && tenant.level() > EvictionLevel::Cached
-            && bytes <= self.freeable_bytes(tenant)
-        {
-            for level in [EvictionLevel::Needed, EvictionLevel::Pinned] {
-                if short(self, bytes) && level <= tenant.level() {
-                    let gone = self.evict_while(level, |this| short(this, bytes));
-                    for manifest in gone.into_iter().filter(|_| tenant == Tenant::Asked) {
-                        self.cx.signal(Signal::Displaced(manifest));
-                    }
-                }
-            }
-        }
-        if short(self, bytes) {
-            Err(self
-                .storage
-                .capacity_for(self.cx, tenant)
-                .saturating_sub(self.taken_bytes() + margin))
+            let capacity = self.storage.capacity_for(self.cx, tenant);
+            Err(capacity.saturating_sub(self.taken_bytes() + margin))
         } else {
             Ok(())
         }
     }
 
-    /// Deletes idle cache while that is `welcome`, and released packs only while it is `needed`. Those
-    /// may have a hold that has yet to be heard of, so the cache and unfinished transfers go first, each
-    /// down to a working share. The room is for something of these `bytes`.
-    fn evict_cache_while(
-        &mut self,
-        bytes: u64,
-        welcome: impl Fn(&Self) -> bool + Copy,
-        needed: impl Fn(&Self) -> bool + Copy,
-    ) {
-        if self.storage.reclaimable_bytes() == 0 {
-            self.evict_while(EvictionLevel::Cached, welcome);
-            return;
-        }
-        self.free_stowed_room(0);
-        if self.has_ample_cache() {
-            self.evict_while(EvictionLevel::Cached, |this| welcome(this) && this.has_ample_cache());
-        }
-        self.cut_reservations(bytes, needed);
-        self.reclaim_while(Class::Done(u32::MAX), needed);
-        if needed(self) {
-            self.evict_while(EvictionLevel::Cached, welcome);
-            self.reclaim_while(Class::Undrained, needed);
-        }
-    }
-
     /// What would be free if the copies that the tenant may displace right now were deleted.
     pub(super) fn freeable_bytes(&self, tenant: Tenant) -> u64 {
-        self.freeable_within(tenant.level(), tenant)
+        let level = match tenant.top() {
+            Rung::Needed => EvictionLevel::Needed,
+            Rung::Pinned => EvictionLevel::Pinned,
+            Rung::Unoffered => EvictionLevel::Stranded,
+            _ => EvictionLevel::Cached,
+        };
+        self.freeable_within(level, tenant)
     }
 
     fn freeable_within(&self, level: EvictionLevel, tenant: Tenant) -> u64 {
@@ -283,8 +223,8 @@ impl StorageMut<'_> {
             && bytes + in_transit + go_later > self.freeable_bytes(Tenant::Cache)
     }
 
-    /// Whether cache goes before released packs.
-    fn has_ample_cache(&self) -> bool {
+    /// Whether even awaited cache goes before released packs.
+    pub(super) fn has_ample_cache(&self) -> bool {
         self.storage.custody.spare_bytes > self.room_margin()
     }
 
@@ -314,43 +254,14 @@ impl StorageMut<'_> {
         held.map(|stored| stored.usage.bytes).chain(arriving.map(|it| it.bytes)).sum()
     }
 
-    /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
-    fn clear_for_instrument(&mut self, short: impl Fn(&Self) -> bool + Copy) {
-        use EvictionLevel::{Announced, InUse, Needed, Pinned, Stranded, Told};
-        for level in [Needed, Pinned, Announced, Told, InUse, Stranded] {
-            match level {
-                Needed => self.abandon_fetches_while(|it| it.is_cache, short),
-                Announced => self.reclaim_while(Class::Announced, short),
-                InUse => {
-                    self.abandon_fetches_while(|_| true, short);
-                    self.delete_marked_copies_while(short);
-                }
-                _ => {}
-            }
-            if short(self) {
-                self.evict_while(level, short);
-            }
-        }
-    }
-
     /// Shrinks the cache if the disk has shrunk, or if the node knows too many names.
     pub(super) fn trim(&mut self) {
         self.free_stowed_room(0);
-        let over = |this: &Self| this.booked_bytes() > this.storage.capacity(this.cx);
+        self.clear_excess(Rung::Needed);
         // A copy that is being read, or may be about to be, can go soon. Pins wait for that.
-        let only_pins = |this: &Self| {
-            this.storage
-                .shelf
-                .packs()
-                .all(|stored| !stored.spare || this.holds(Hold::PinHere, &stored.manifest))
-        };
-        if over(self) {
-            self.evict_cache_while(0, over, over);
-        }
-        for level in [EvictionLevel::Needed, EvictionLevel::Pinned] {
-            if over(self) && (level < EvictionLevel::Pinned || only_pins(self)) {
-                self.evict_while(level, over);
-            }
+        let is_pin = |stored: &Stored| !stored.spare || self.holds(Hold::PinHere, &stored.manifest);
+        if self.is_over() && self.storage.shelf.packs().all(is_pin) {
+            self.clear_excess(Rung::Pinned);
         }
         if self.cx.spec().role == Role::Rover && self.storage.shelf.item_count > ROVER_ITEMS {
             self.trim_idle_items();
@@ -404,12 +315,22 @@ impl StorageMut<'_> {
     }
 
     /// Gives the packs that it deleted.
-    fn evict_while(
+    pub(super) fn evict_while(
         &mut self,
         level: EvictionLevel,
         pressed: impl Fn(&Self) -> bool,
     ) -> Vec<SharedManifest> {
-        self.evict_among(self.least_valuable_first(self.spares(level)), level, pressed)
+        self.evict_chosen_while(level, |_, _| true, pressed)
+    }
+
+    pub(super) fn evict_chosen_while(
+        &mut self,
+        level: EvictionLevel,
+        is_chosen: impl Fn(&Self, &Stored) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) -> Vec<SharedManifest> {
+        let packs = self.least_valuable_first(self.spares(level).filter(|it| is_chosen(self, it)));
+        self.evict_among(packs, level, pressed)
     }
 
     fn least_valuable_first<'a>(&self, packs: impl Iterator<Item = &'a Stored>) -> Vec<PackId> {
@@ -541,9 +462,8 @@ impl StorageMut<'_> {
             self.clear_file_system();
         }
         // Released packs fill the disk to the brim, so the records must be able to push them out.
-        let over = |this: &Self| this.booked_bytes() > this.storage.capacity(this.cx);
-        if self.storage.reclaimable_bytes() > 0 && over(self) {
-            self.evict_cache_while(0, over, over);
+        if self.storage.reclaimable_bytes() > 0 {
+            self.clear_excess(Rung::Undrained);
         }
     }
 
@@ -576,6 +496,21 @@ impl StorageMut<'_> {
         {
             return;
         }
+        // Some more, so that the next search is not soon.
+        let ample = |was_delivered| self.room_margin() / 4 * if was_delivered { 1 } else { 5 };
+        let ample = [false, true].map(|it| ample(it).saturating_add(bytes));
+        self.evict_stowed_while(EvictionLevel::Cached, |this, was_delivered| {
+            this.room_beside_released() < ample[usize::from(was_delivered)]
+        });
+    }
+
+    /// Wakes stowed copies that may be deleted, and deletes those within the level. `pressed` is told
+    /// whether the next was delivered here. Such ones come last.
+    pub(super) fn evict_stowed_while(
+        &mut self,
+        level: EvictionLevel,
+        pressed: impl Fn(&Self, bool) -> bool,
+    ) {
         // A pack's number is the best sign of its age that is at hand.
         let rank = |(pack, cell): (PackId, &PackCell)| {
             let rarity = self.rarity(pack, cell, cell.has_destination());
@@ -583,16 +518,13 @@ impl StorageMut<'_> {
         };
         let mut packs: Vec<_> = self.storage.stowed_spares(self.cx).map(rank).collect();
         packs.sort_unstable();
-        // Some more, so that the next search is not soon.
-        let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
-        let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
-        for (awaited, .., pack) in packs {
-            if self.room_beside_released() >= ample[usize::from(awaited)] {
+        for (was_delivered, .., pack) in packs {
+            if !pressed(self, was_delivered) {
                 break;
             }
             self.review_pack(pack, false);
-            if self.is_only_cached(pack) {
-                self.evict(pack);
+            if !self.slots.reads(pack) {
+                self.evict_among(vec![pack], level, |_| true);
             }
         }
     }

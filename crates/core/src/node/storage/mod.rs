@@ -7,6 +7,7 @@ mod eviction;
 mod holds;
 mod intake;
 mod invariants;
+mod ladder;
 mod levelling;
 mod loans;
 mod packing;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::repeats::{Admission, Earlier};
+use super::room::Tenant;
 use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
@@ -15,7 +16,7 @@ use crate::pack::{Blob, Item, LISTED_BYTES, Label, Manifest, Origin};
 use crate::plan::check_name;
 use crate::policy;
 use crate::policy::Usage;
-use crate::record::Record;
+use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 
 pub const PACK_ITEMS: usize = 512;
@@ -27,29 +28,39 @@ pub struct Packing {
     pub(super) close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
+    /// The first pack of each standby, with its part.
+    standbys: BTreeMap<PackId, (PackId, u32)>,
     unoffered: BTreeSet<PackId>,
+    /// Those that are in no record yet, and when they will be.
+    unlisted: BTreeMap<PackId, Millis>,
 }
 
 impl Packing {
     /// Forgets a pack that was lost while open.
     pub fn abandon(&mut self, lost: PackId) {
-        self.open.retain(|_, pack| *pack != lost);
+        match self.standbys.remove(&lost) {
+            Some((first, part)) => _ = self.open.remove(&Stream::Standby(first, part)),
+            None => self.open.retain(|_, pack| *pack != lost),
+        }
     }
 
     pub fn open_packs(&self) -> impl Iterator<Item = PackId> {
         self.open.values().copied()
     }
 
-    pub(super) fn open_of(&self, stream: &Stream) -> Option<PackId> {
-        self.open.get(stream).copied()
+    /// Each with its first pack.
+    pub(super) fn standbys(&self) -> impl Iterator<Item = (PackId, PackId)> {
+        self.standbys.iter().map(|(&standby, &(first, _))| (standby, first))
     }
 
-    /// The pack of which this one is the standby.
+    pub(super) fn standbys_of(&self, first: PackId) -> impl Iterator<Item = PackId> {
+        let parts = Stream::Standby(first, 0)..=Stream::Standby(first, u32::MAX);
+        self.open.range(parts).map(|(_, &pack)| pack)
+    }
+
+    /// The pack of which this one is a standby.
     pub(super) fn first_of(&self, standby: PackId) -> Option<PackId> {
-        self.open.iter().find_map(|(stream, &open)| match *stream {
-            Stream::Standby(first) if open == standby => Some(first),
-            _ => None,
-        })
+        self.standbys.get(&standby).map(|&(first, _)| first)
     }
 }
 
@@ -63,8 +74,8 @@ pub(super) enum Stream {
         to: Vec<NodeId>,
         grade: u64,
     },
-    /// [Repeated](super::repeats) puts of what is in this pack, which has left.
-    Standby(PackId),
+    /// [Repeated](super::repeats) puts of what is in this pack, which has left. This start adds to part 0.
+    Standby(PackId, u32),
     /// What is moved out of this rotten pack. A pack goes only once all of it is released, so other
     /// data would keep these from their release.
     Salvage(PackId),
@@ -72,7 +83,7 @@ pub(super) enum Stream {
 
 impl Stream {
     fn is_standby(&self) -> bool {
-        matches!(self, Self::Standby(_))
+        matches!(self, Self::Standby(..))
     }
 }
 
@@ -111,15 +122,20 @@ impl StorageMut<'_> {
         admitted: Result<(Admission, Origin, u8), Refusal>,
     ) -> Result<(), Refusal> {
         let admitted = admitted.and_then(|it| {
-            if matches!(it.0, Admission::Store | Admission::StandBy(_)) {
-                let needed = self.cx.full_size(blob.size);
+            let needed = self.cx.full_size(blob.size);
+            if matches!(it.0, Admission::Store) {
                 let refusal = |free| Refusal::Full { name: name.clone(), needed, free };
-                self.make_room_for_raw(needed).map_err(refusal)?;
+                self.evict_for(needed, Tenant::Instrument).map_err(refusal)?;
+            } else if !self.make_room_for_repeat(it.0, needed) {
+                return Err(Refusal::FullForRepeat(name.clone()));
             }
             Ok(it)
         });
-        let Ok((admission @ (Admission::Store | Admission::StandBy(_)), origin, priority)) =
-            admitted
+        let Ok((
+            admission @ (Admission::Store | Admission::Copy | Admission::StandBy(_)),
+            origin,
+            priority,
+        )) = admitted
         else {
             self.cx.effect(Effect::Discard(bytes));
             if let (Admission::Renew(pack), ..) = admitted? {
@@ -130,7 +146,7 @@ impl StorageMut<'_> {
         let item = Item { made: self.cx.wall.stamp(self.cx.now), ..Item::new(name, blob, origin) };
         let label = Label { to: Vec::new(), priority, due: None };
         if let Admission::StandBy(first) = admission {
-            self.add_to_open(&Stream::Standby(first), item, label, bytes);
+            self.add_to_open(&Stream::Standby(first, 0), item, label, Some(bytes));
             self.renew(first);
         } else {
             self.append(item, label, bytes);
@@ -202,7 +218,7 @@ impl StorageMut<'_> {
             self.close_pack(&stream);
         }
         let urgent = label.is_urgent_raw() && self.neighbours.is_in_touch();
-        let pack = self.add_to_open(&stream, item, label, bytes);
+        let pack = self.add_to_open(&stream, item, label, Some(bytes));
         let stored = self.storage.shelf.get(pack).expect("an open pack is on the shelf");
         let full = stored.usage.bytes >= limit
             || stored.manifest.items.len() == PACK_ITEMS
@@ -215,13 +231,22 @@ impl StorageMut<'_> {
         }
     }
 
-    fn add_to_open(&mut self, stream: &Stream, item: Item, label: Label, bytes: Staged) -> PackId {
+    /// With no `bytes`, the pack has them already.
+    fn add_to_open(
+        &mut self,
+        stream: &Stream,
+        item: Item,
+        label: Label,
+        bytes: Option<Staged>,
+    ) -> PackId {
         let (pack, blob) = (self.open_pack(stream, &label), item.blob);
         let size = self.cx.full_size(blob.size);
         let (index, offset) = self.storage.shelf.append(pack, item.clone(), size);
         let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
         Arc::make_mut(&mut stored.manifest).label.hasten(&label);
-        self.cx.write(Write::Append { pack, offset, bytes, blob });
+        if let Some(bytes) = bytes {
+            self.cx.write(Write::Append { pack, offset, bytes, blob });
+        }
         self.cx.write(Write::Put(Record::OpenItem {
             pack,
             index: index as u32,
@@ -254,6 +279,10 @@ impl StorageMut<'_> {
             true,
         );
         self.storage.packing.open.insert(stream.clone(), id);
+        if let Stream::Standby(first, part) = *stream {
+            self.storage.packing.standbys.insert(id, (first, part));
+            self.cx.write(Write::Put(Record::Standby { pack: id, first }));
+        }
         id
     }
 
@@ -266,10 +295,15 @@ impl StorageMut<'_> {
         let manifest = stored.manifest.clone();
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
         self.cx.signal(Signal::PackClosed(manifest.clone()));
-        self.cx.write(Write::Put(Record::Pack(manifest)));
-        if matches!(stream, Stream::Results { .. }) && !self.neighbours.is_in_touch() {
-            self.storage.packing.unoffered.insert(pack);
-            self.storage.save_unoffered(self.cx);
+        self.cx.write(Write::Put(Record::Pack(manifest.clone())));
+        match *stream {
+            Stream::Raw { .. } => {}
+            Stream::Results { .. } => self.note_unoffered(pack),
+            Stream::Standby(..) => {
+                self.storage.packing.standbys.remove(&pack);
+                self.cx.write(Write::Delete(RecordKey::Standby(pack)));
+            }
+            Stream::Salvage(rotten) => self.carry_renewals(rotten, &manifest),
         }
         self.review_pack(pack, true);
     }
@@ -294,7 +328,8 @@ impl StorageMut<'_> {
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
             |&pack: &PackId| self.requests.wanters(pack).iter().any(|&n| n != self.cx.me);
-        let wanted = self.storage.packing.open.values().any(is_wanted);
+        let mut open = self.storage.packing.open.iter();
+        let wanted = open.any(|(stream, pack)| !stream.is_standby() && is_wanted(pack));
         if waiting
             && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.agenda.is_busy())))
         {
@@ -302,6 +337,7 @@ impl StorageMut<'_> {
             self.close_packs();
         }
         if self.neighbours.is_in_touch() {
+            self.close_wanted_standbys();
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
             for stream in &due {
@@ -313,9 +349,13 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Closes the packs that an earlier start left open, given their items in order. Each gets a
-    /// new id: if this disk is old, the pack may since have grown and travelled under its first.
+    /// Closes the packs that an earlier start left open, but for standbys, given their items in order. Each
+    /// gets a new id: if this disk is old, the pack may since have grown and travelled under its first.
     pub fn close_leftovers(&mut self, leftovers: Vec<Leftover>) {
+        let standbys = std::mem::take(&mut self.storage.repeats.standbys.left);
+        for &pack in standbys.keys() {
+            self.cx.write(Write::Delete(RecordKey::Standby(pack)));
+        }
         for leftovers in leftovers.chunk_by(|a, b| a.pack == b.pack) {
             let (old, mut label) = (leftovers[0].pack, leftovers[0].label.clone());
             for left in leftovers {
@@ -331,7 +371,24 @@ impl StorageMut<'_> {
                 self.cx.write(Write::DropPack(old));
                 continue;
             }
-            self.reissue(Manifest { id: old, label, items });
+            // Damage may have taken the renewal, and a standby would then be deleted unconfirmed.
+            let is_renewed = |&first: &PackId| {
+                self.cx.ledger.pack(first).is_some_and(|it| it.is_renewed_by(self.cx.me))
+            };
+            match standbys.get(&old).copied().filter(is_renewed) {
+                Some(first) => self.reopen_standby(first, Manifest { id: old, label, items }),
+                None => self.reissue(Manifest { id: old, label, items }),
+            }
+        }
+    }
+
+    fn reopen_standby(&mut self, first: PackId, old: Manifest) {
+        let part = self.storage.packing.standbys_of(first).count() as u32 + 1;
+        let stream = Stream::Standby(first, part);
+        let to = self.open_pack(&stream, &old.label);
+        self.cx.write(Write::Rename { from: old.id, to });
+        for item in &old.items {
+            self.add_to_open(&stream, item.moved_from(old.id), old.label.clone(), None);
         }
     }
 
@@ -343,6 +400,7 @@ impl StorageMut<'_> {
         self.cx.write(Write::Rename { from, to: id });
         self.cx.write(Write::Put(Record::Pack(manifest.clone())));
         self.cx.signal(Signal::PackClosed(manifest.clone()));
+        self.carry_renewals(from, &manifest);
         self.shelve(manifest, true);
     }
 
@@ -358,7 +416,7 @@ impl StorageMut<'_> {
         self.append_from(Some(pack), item, manifest.label.clone(), bytes);
     }
 
-    fn close_if_open(&mut self, pack: PackId) {
+    pub(super) fn close_if_open(&mut self, pack: PackId) {
         let stream = self.storage.packing.open.iter().find(|(_, open)| **open == pack);
         if let Some(stream) = stream.map(|(stream, _)| stream.clone()) {
             self.close_pack(&stream);

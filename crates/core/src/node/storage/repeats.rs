@@ -2,15 +2,18 @@
 //!
 //! Such a put [renews](crate::ledger::copies::Renewal) the pack that has them, and nothing travels. The
 //! node keeps its copy until two keepers have confirmed that. If the pack has left it, the bytes wait in a
-//! *standby*: an open pack that is then deleted. If the pack proves to be marked or short of a keeper, or
-//! the node restarts, the standby is closed and travels like any pack.
+//! [standby](standbys).
 
 mod confirming;
+mod standbys;
+
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
 use self::confirming::Checks;
-use super::packing::Stream;
+use self::standbys::Standbys;
+use super::room::Tenant;
 use super::{Storage, StorageMut};
 use crate::book::Fact;
 use crate::ids::{NameKey, PackId};
@@ -18,7 +21,7 @@ use crate::io::Refusal;
 use crate::ledger::copies::{PackCell, Renewal};
 use crate::ledger::rolls::Fingerprint;
 use crate::node::context::Context;
-use crate::pack::{Blob, Item, Origin};
+use crate::pack::{Blob, Item, Manifest, Origin};
 use crate::plan::DEFAULT_PRIORITY;
 
 #[derive(Debug, Default)]
@@ -28,12 +31,17 @@ pub struct Repeats {
     /// For the packs that were asked about since the releases had that rank, whether none covers an item.
     untouched: (u32, FxHashMap<PackId, bool>),
     checks: Checks,
+    /// The pack whose repeat last took room that is kept for new data.
+    borrower: Option<PackId>,
+    pub(super) standbys: Standbys,
 }
 
 /// What a put takes.
 #[derive(Clone, Copy)]
 pub enum Admission {
     Store,
+    /// The same, though two other nodes are known to keep an earlier put. That cannot be renewed.
+    Copy,
     /// A copy in the standby of this pack, and its renewal.
     StandBy(PackId),
     Renew(PackId),
@@ -129,7 +137,7 @@ impl StorageMut<'_> {
         earlier: &[Earlier],
     ) -> Admission {
         let Origin::Raw { attributes } = origin else { return Admission::Store };
-        let mut found = Vec::new();
+        let (mut found, mut otherwise) = (Vec::new(), Admission::Store);
         for &Earlier { pack, .. } in
             earlier.iter().filter(|it| it.priority >= priority && it.attributes == *attributes)
         {
@@ -138,6 +146,9 @@ impl StorageMut<'_> {
             let item = copies.find(|(_, extent)| extent.pack == pack).map(|(item, _)| item);
             let is_open = shelf.get(pack).is_some_and(|it| it.open);
             let cell = self.cx.ledger.pack(pack);
+            if item.is_none() {
+                otherwise = Admission::Copy;
+            }
             let (rank, admission) = match (item, self.storage.packing.first_of(pack)) {
                 (_, Some(first)) => (3, Admission::Renew(first)),
                 // A release of the pack in which it was born would cover a moved item.
@@ -160,7 +171,7 @@ impl StorageMut<'_> {
             Admission::Renew(pack) | Admission::StandBy(pack) => self.is_untouched(pack),
             _ => true,
         });
-        best.unwrap_or(Admission::Store)
+        best.unwrap_or(otherwise)
     }
 
     /// Whether no known release covers an item of the pack. A renewal would undo that.
@@ -186,6 +197,45 @@ impl StorageMut<'_> {
         keepers.filter(|&it| it != self.cx.me && !self.cx.suspects.is_gone(it)).count() == 2
     }
 
+    /// A repeat can be had again, so it leaves the room that is kept for new data. Those of one pack at a
+    /// time may borrow that while a lander or archive is there to take them on.
+    pub(super) fn make_room_for_repeat(&mut self, admission: Admission, bytes: u64) -> bool {
+        let (storage, cx) = (&*self.storage, &*self.cx);
+        let is_spare = |pack| {
+            cx.ledger.pack(pack).is_some_and(|it| cx.suspects.acknowledgments(it, cx.me).is_some())
+        };
+        // A renewed pack stays until that is confirmed, so it is as if the cache were stored anew.
+        let (first, new_bytes, held_bytes) = match admission {
+            Admission::Renew(pack) if storage.shelf.has(pack) && is_spare(pack) => {
+                (Some(pack), 0, storage.shelf.size(pack))
+            }
+            Admission::StandBy(first) => (Some(first), bytes, bytes),
+            Admission::Copy => (None, bytes, bytes),
+            _ => return true,
+        };
+        let room = storage.room_for(cx, Tenant::Repeat);
+        if new_bytes == 0 && held_bytes <= room {
+            return true;
+        }
+        let is_awaited = |pack| {
+            !storage.is_confirmed(cx, pack)
+                && (storage.shelf.has(pack) || storage.packing.standbys_of(pack).next().is_some())
+        };
+        let is_its_turn = first.is_some()
+            && storage.repeats.borrower.is_none_or(|it| Some(it) == first || !is_awaited(it));
+        let may_borrow = (is_its_turn || first.is_none() && room > 0)
+            && self.neighbours.peers.keys().any(|&it| cx.fleet.is_station(it));
+        if new_bytes > 0 && self.evict_for(new_bytes, Tenant::Repeat).is_ok() {
+            return true;
+        }
+        let has_borrowed =
+            may_borrow && (new_bytes == 0 || self.evict_for(new_bytes, Tenant::Cache).is_ok());
+        if has_borrowed && first.is_some() {
+            self.storage.repeats.borrower = first;
+        }
+        has_borrowed
+    }
+
     pub(super) fn renew(&mut self, pack: PackId) {
         crate::cover!("a put is repeated, and renews its pack");
         if self.cx.ledger.pack(pack).is_some_and(|it| !it.was_saved()) {
@@ -198,32 +248,22 @@ impl StorageMut<'_> {
         self.cx.push_soon();
     }
 
+    /// Takes a new pack with items of an old one. A node that never had the packs between knows only the
+    /// one in which they were born, and would delete them on a release that came before their renewal.
+    pub(super) fn carry_renewals(&mut self, from: PackId, to: &Manifest) {
+        let kin = to.raw().flat_map(|item| self.cx.book.packs_of(&item.name, from, item.born));
+        let cells = BTreeSet::from_iter(kin).into_iter().filter_map(|it| self.cx.ledger.pack(it));
+        for id in Vec::from_iter(cells.flat_map(|it| it.standing_renewals()).map(|it| it.id)) {
+            self.cx.ledger.add_to_pack(to.id, PackCell::renew(id));
+        }
+    }
+
     /// Takes a renewed pack whose tokens have changed. It need not be here.
     pub(super) fn review_renewed(&mut self, pack: PackId) {
         self.confirm_renewals(pack);
         self.storage.doubt_reclaimable(pack);
-        self.review_standby(pack);
-    }
-
-    pub(super) fn review_standbys(&mut self) {
-        let packing = &self.storage.packing;
-        for first in Vec::from_iter(packing.open_packs().filter_map(|it| packing.first_of(it))) {
-            self.review_standby(first);
-        }
-    }
-
-    fn review_standby(&mut self, first: PackId) {
-        let stream = Stream::Standby(first);
-        let Some(standby) = self.storage.packing.open_of(&stream) else { return };
-        match self.cx.ledger.pack(first).filter(|cell| self.is_kept_elsewhere(cell)) {
-            None => self.close_pack(&stream),
-            Some(cell) => {
-                if self.cx.suspects.acknowledgments(cell, self.cx.me).is_some()
-                    && !self.slots.reads(standby)
-                {
-                    self.unshelve_unseen(standby);
-                }
-            }
+        for standby in Vec::from_iter(self.storage.packing.standbys_of(pack)) {
+            self.review_standby(standby, pack);
         }
     }
 }

@@ -59,6 +59,8 @@ pub enum Tenant {
     /// Raw data that was never saved, and only crosses this rover, which has no room to keep it. It takes
     /// no token here, so it can go once the next node has it. There is one such pack at a time.
     Passing,
+    /// A put here of what two other nodes are known to keep.
+    Repeat,
     /// A dataset that this node has asked for.
     Asked,
     /// A result made here or awaited here.
@@ -91,7 +93,7 @@ impl Storage {
 
     /// The same for one tenant. What is made here has taken some of its room already.
     pub(super) fn capacity_for(&self, cx: &Context, tenant: Tenant) -> u64 {
-        let is_made_here = matches!(tenant, Tenant::Output | Tenant::Instrument);
+        let is_made_here = matches!(tenant, Tenant::Output | Tenant::Instrument | Tenant::Repeat);
         let staged = if is_made_here { self.disk.staged_bytes } else { 0 };
         self.allowance(cx).min(self.capacity(cx).saturating_add(staged))
     }
@@ -123,11 +125,20 @@ impl Storage {
         self.room_for(cx, Tenant::Asked).saturating_sub(self.fetch_margin(cx))
     }
 
+    /// A share of the fleet file's figure could be more than a smaller file system has in all.
+    fn disk_bytes(&self, cx: &Context) -> u64 {
+        cx.spec().storage_bytes.min(self.disk.file_system_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// The part of the reserve that is for raw data alone.
+    fn reserve_for_raw(&self, cx: &Context) -> u64 {
+        let for_results = self.disk_bytes(cx) / RESULTS_SHARE;
+        if cx.fleet.is_relay(cx.me) { 0 } else { self.reserve(cx).saturating_sub(for_results) }
+    }
+
     /// The room that is kept for this node's own instrument and outputs.
     pub(super) fn reserve(&self, cx: &Context) -> u64 {
-        let spec = cx.spec();
-        // A share of the fleet file's figure could be more than a smaller file system has in all.
-        let storage = spec.storage_bytes.min(self.disk.file_system_bytes.unwrap_or(u64::MAX));
+        let (spec, storage) = (cx.spec(), self.disk_bytes(cx));
         // Raw data would fill any relay, and what is awaited or asked for must still get through.
         if cx.fleet.is_relay(cx.me) {
             return storage / 2;
@@ -261,6 +272,7 @@ impl Storage {
             Tenant::Guest => {
                 (above_guests + self.awaited_beyond_reserve(cx)).max(self.kept_for_requests(cx))
             }
+            Tenant::Repeat => self.reserve(cx),
             Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,
             Tenant::Asked | Tenant::Output => self.reserve(cx) / 4,
             // Only raw data can displace cache while it arrives, and peers may send it without end.
@@ -268,7 +280,16 @@ impl Storage {
             Tenant::Cache | Tenant::Instrument => 0,
         };
         // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
-        free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2))
+        let room = free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2));
+        // A result that a peer has been offered cannot be deleted again. But one that takes nearly the
+        // whole disk could be made at no other time than while that is empty.
+        let beside_raw = || free.saturating_sub(self.reserve_for_raw(cx));
+        match tenant {
+            Tenant::Output if stuck > share => {
+                room.min(beside_raw().max(share.saturating_sub(results)))
+            }
+            _ => room,
+        }
     }
 
     fn is_passage_taken(&self) -> bool {
@@ -307,6 +328,11 @@ impl Storage {
             room += self.shelf.stowed.load(pack).map_or(0, |stored| stored.usage.bytes);
         }
         room
+    }
+
+    /// What only raw data can count on besides: results that can be made again, and confirmed standbys.
+    pub fn expendable_bytes(&self, cx: &Context) -> u64 {
+        self.unoffered(cx).chain(self.confirmed_standbys(cx)).map(|(_, bytes)| bytes).sum()
     }
 
     /// Why results or inputs that this node waits for are not coming, if its disk is the reason.

@@ -114,6 +114,7 @@ impl StorageMut<'_> {
         self.count_awaited_results();
         self.shed_tokens();
         self.review_standbys();
+        self.list_unoffered();
         self.retry_checks();
         self.review_holds();
         self.declare_spent();

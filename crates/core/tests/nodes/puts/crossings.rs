@@ -17,7 +17,7 @@ fn holders(bench: &Bench) -> usize {
 }
 
 /// Only these nodes are in touch, for a while.
-fn meet(bench: &mut Bench, nodes: &[usize], span: u64) {
+pub fn meet(bench: &mut Bench, nodes: &[usize], span: u64) {
     (0..NODES).for_each(|node| isolate(bench, node));
     for (&a, &b) in nodes.iter().flat_map(|a| nodes.iter().map(move |b| (a, b))) {
         bench.link(a, b);

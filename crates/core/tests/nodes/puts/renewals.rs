@@ -34,7 +34,7 @@ pub fn packs(bench: &Bench) -> BTreeSet<PackId> {
 }
 
 /// The landers keep `raw/1`, and the rover has it in its cache or not at all.
-fn drained(is_cached: bool) -> Bench {
+pub fn drained(is_cached: bool) -> Bench {
     let mut bench = Bench::new();
     bench.link_all();
     put_again(&mut bench);
