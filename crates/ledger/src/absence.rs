@@ -95,6 +95,11 @@ impl Absences {
         self.nodes.get(node.index()).map_or(0, |it| it.missed_for)
     }
 
+    /// How old news of the node may be before it could be overdue.
+    pub fn usual_age(&self, node: NodeId) -> Millis {
+        self.nodes.get(node.index()).map_or(0, |it| it.allowed.saturating_add(it.lag.usual))
+    }
+
     /// How old news of the node usually is when it comes by letter.
     pub fn lag(&self, node: NodeId) -> Millis {
         self.nodes.get(node.index()).map_or(0, |it| it.lag.usual)

@@ -78,7 +78,10 @@ impl Node {
             }
             self.settle();
         }
-        if let Some(bulletin) = bulletin {
+        if let Some(mut bulletin) = bulletin {
+            for vouch in std::mem::take(&mut bulletin.vouches) {
+                self.storage.thirds_mut().hear(&self.cx, from, vouch, true);
+            }
             self.transport_mut().hear_bulletin(&letter, bulletin);
         }
         for message in letter.consignments.iter().flat_map(|(_, bytes)| Message::decode(&bytes.0)) {

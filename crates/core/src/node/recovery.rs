@@ -23,6 +23,7 @@ impl Node {
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
         let (mut taken_over, mut waits) = (Vec::new(), Default::default());
         let (mut old_names, mut starts, mut finished) = (Vec::new(), None, None);
+        let mut bare = None;
         for record in records {
             match record {
                 Record::OldShard(..)
@@ -51,7 +52,7 @@ impl Node {
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
                 Record::Number(_) | Record::Authority(_) => {}
                 Record::Standby { pack, first } => self.storage.load_standby(pack, first),
-                Record::Bare(_) => {}
+                Record::Bare(earlier) => bare = Some(earlier),
                 Record::Spending(spending) => self.work_mut().resume_spending(spending),
                 Record::Unoffered(packs) => self.storage.load_unoffered(packs),
                 Record::SavedChecks(saved) => self.work_mut().load_checks(&saved),
@@ -119,6 +120,9 @@ impl Node {
         // A put may come before the first poll, and must not delete on the word of a lost keeper.
         self.review_absences();
         self.storage_mut().resume_waits(waits);
+        if let Some(earlier) = bare {
+            self.storage.thirds_mut().resume(&mut self.cx, earlier);
+        }
         if is_converted {
             self.acceptance_mut().search_old_plans();
         }

@@ -5,7 +5,7 @@ use super::storage::Source;
 use crate::ids::NodeId;
 use crate::sync::SyncMessage;
 use crate::time::MINUTE;
-use crate::wire::{Message, Vouch};
+use crate::wire::Message;
 
 impl Node {
     pub(super) fn may_talk_to(&self, node: NodeId) -> bool {
@@ -97,9 +97,7 @@ impl Node {
                     self.hand_over(from);
                 }
             }
-            Message::Vouch(Vouch { added, gone, .. }) => {
-                self.storage.thirds_mut().hear(&self.cx, from, &added, gone.as_ref())
-            }
+            Message::Vouch(vouch) => self.storage.thirds_mut().hear(&self.cx, from, vouch, false),
             Message::Kinds(kinds) => self.transport_mut().hear_kinds(from, kinds),
             Message::Running(tasks) => self.transport_mut().hear_running(from, tasks),
             Message::Handed(work) => self.transport_mut().hear_handed(from, work),

@@ -1,6 +1,7 @@
 //! What rests on two landers or archives is also cached on a third, while that costs nothing.
 
 mod ladder;
+mod words;
 
 use corvid_core::figures::ThirdsHindrance;
 use corvid_core::fleet::Role;
@@ -478,8 +479,7 @@ fn known_issue_what_an_archive_and_a_relay_keep_comes_to_rest() {
 
 /// As in seed 2345060043, but with the real limits.
 #[test]
-#[should_panic(expected = "the repair pauses")]
-fn known_issue_the_last_lander_repairs_onto_rovers_as_fast_before_a_retirement_as_after() {
+fn the_last_lander_repairs_onto_rovers_as_fast_before_a_retirement_as_after() {
     let [before, after] = [false, true].map(|retires| minutes_of_repair(retires).unwrap());
     assert!(before <= 2 * after, "the repair pauses: it takes {before} minutes, and not {after}");
 }
@@ -520,8 +520,7 @@ fn minutes_of_repair(retires: bool) -> Result<u64, Box<dyn std::error::Error>> {
 
 /// The rover meets only the one that is left, so the lost landers were most of each other's neighbours.
 #[test]
-#[should_panic(expected = "one copy passes for three")]
-fn known_issue_two_lost_landers_are_missed_though_only_the_third_met_them() {
+fn two_lost_landers_do_not_count_though_only_the_third_met_them() {
     let mut world = at_rest(landers(3)).unwrap();
     let [last, second, third] = world.ids(["lander-1", "lander-2", "lander-3"]);
     for node in [second, third] {
@@ -536,8 +535,7 @@ fn known_issue_two_lost_landers_are_missed_though_only_the_third_met_them() {
 
 /// As in seed 2035060510. The lost landers pass for a cut, so they are silent and never overdue.
 #[test]
-#[should_panic(expected = "it stays the only copy")]
-fn known_issue_a_third_copy_is_copied_once_both_keepers_are_silent() {
+fn a_third_copy_is_copied_once_both_keepers_are_silent() {
     let mut world = landers(3).start();
     let [rover, first, second, last] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
     world.connect(first, second, FAST);
@@ -579,4 +577,11 @@ fn known_issue_what_a_relay_keeps_for_an_absent_archive_gets_a_third_copy() {
     let has_third = world.wait_for(7 * SOL, has_three).unwrap();
     assert_eq!(look(&world, first).unsettled_packs(), u32::from(!has_third));
     assert!(has_third, "it waits on the relay");
+}
+
+#[test]
+fn third_copies_are_repaired_in_groups_that_take_two_losses_for_a_cut() {
+    for seed in [2_035_060_205, 2_035_060_510] {
+        Case::new(seed).run().unwrap();
+    }
 }

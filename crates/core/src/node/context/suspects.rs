@@ -87,10 +87,12 @@ impl Suspects {
     }
 
     /// Whether `me`, which has the bytes, should take a new token. That would make a cached copy
-    /// impossible to delete, so mere silence calls only on a node that keeps the pack anyway.
+    /// impossible to delete, so mere silence calls on no rover unless it keeps the pack anyway.
     pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {
         let keeps = cell.kept_by(me);
-        let is_lost = |node| self.is_overdue(node) || keeps && self.is_silent(node);
+        // A third copy may be the last, and two keepers that are lost together may never be overdue.
+        let is_last = || fleet.is_station(me) && cell.keepers().all(|it| self.is_silent(it));
+        let is_lost = |node| self.is_overdue(node) || self.is_silent(node) && (keeps || is_last());
         // A relay is a lander's equal only while it carries the pack to an archive.
         let is_archive = |node| fleet.role(node) == Role::Archive;
         let is_bound = || !cell.keepers().any(is_archive) && fleet.ids().any(is_archive);

@@ -37,7 +37,7 @@ pub struct Shortfalls {
 /// Only one of the two counts each pack.
 pub struct BareData {
     pub keeper: NodeId,
-    /// `None` if it has yet to count, or to be heard.
+    /// `None` if it has yet to count or to be heard, or said 0 and has long been unheard of since.
     pub bytes: Option<u64>,
     pub hindrance: Option<ThirdsHindrance>,
 }
@@ -52,6 +52,10 @@ impl Inspector<'_> {
             let carried = cx.ledger.profile(keeper).map(|it| &it.value.figures);
             let figures = if keeper == cx.me { Some(&own) } else { live.or(carried) };
             let bytes = figures.and_then(|it| it.get(Figure::BareBytes));
+            // Two that are lost together may never be overdue.
+            let is_current =
+                self.heard(keeper).is_some_and(|age| age <= cx.absences.usual_age(keeper));
+            let bytes = bytes.filter(|&bytes| bytes > 0 || keeper == cx.me || is_current);
             BareData { keeper, bytes, hindrance: figures.and_then(ThirdsHindrance::told_in) }
         };
         match cx.fleet.makes_third_copies() {

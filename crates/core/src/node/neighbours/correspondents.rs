@@ -62,6 +62,7 @@ pub struct Correspondent {
     /// How far this node's scope had grown at the last bulletin.
     pub growth: usize,
     pub next_beacons: Millis,
+    pub next_vouches: Millis,
 
     /// The start that wrote its latest bulletin, when, and the last letter that it had heard by then.
     pub latest: Option<(StartId, Millis, u64)>,

@@ -193,6 +193,10 @@ impl StorageMut<'_> {
 
         let makes_way = cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx);
 
+        let is_secure = self.cx.suspects.is_secure(&cell);
+        if is_secure {
+            self.storage.repairs.note_secure(pack);
+        }
         let is_written_off = self.storage.is_written_off(self.cx, pack, &cell);
         self.storage.stowing.spent.review(self.cx.me, pack, &cell, is_written_off);
         let releases = &mut self.storage.releases;
@@ -234,7 +238,7 @@ impl StorageMut<'_> {
             || !drained
             || awaited
             || makes_way
-            || !self.cx.suspects.is_secure(&cell)
+            || !is_secure
             || self.cx.habits.flood
         {
             custody.outbound.insert(pack);

@@ -54,6 +54,8 @@ struct Awake {
     items: usize,
     /// Whether it had two keepers then. One that has been repaired since must not hold up the rest.
     can_wait: bool,
+    /// Whether neither was even overdue.
+    was_secure: bool,
     /// Its place in a rover's [`line`]. It takes no room from a pack of a higher rank.
     rank: usize,
 }
@@ -67,6 +69,13 @@ impl Repairs {
     pub fn cancel(&mut self, pack: PackId) {
         self.waiting.remove(pack);
         self.endangered.remove(pack);
+    }
+
+    /// One that has just been repaired shows that the others need not wait.
+    pub fn note_secure(&mut self, pack: PackId) {
+        if self.idle.is_some() && self.awake.get(&pack).is_some_and(|it| !it.was_secure) {
+            self.idle = None;
+        }
     }
 
     /// Whether packs are waiting for others to leave memory.
@@ -109,7 +118,8 @@ impl StorageMut<'_> {
             self.review_pack(pack, false);
             let items =
                 self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
-            let entry = Awake { woken: self.cx.now, items, can_wait: self.is_sound(pack), rank };
+            let (can_wait, was_secure) = (self.is_sound(pack), self.has_secure_keepers(pack));
+            let entry = Awake { woken: self.cx.now, items, can_wait, was_secure, rank };
             self.storage.repairs.awake.insert(pack, entry);
             woken += items;
         }
@@ -123,6 +133,10 @@ impl StorageMut<'_> {
         self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_sound(it))
     }
 
+    fn has_secure_keepers(&self, pack: PackId) -> bool {
+        self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_secure(it))
+    }
+
     fn is_endangered_pack_waiting(&mut self) -> bool {
         let endangered = &mut self.storage.repairs.endangered;
         let is_sound = |&pack: &PackId| {
@@ -134,7 +148,7 @@ impl StorageMut<'_> {
         !endangered.is_empty()
     }
 
-    /// Stows the packs that are at rest again, and those that every peer in reach has passed over.
+    /// Stows the packs that are at rest again or repaired, and those that every peer in reach has passed over.
     fn make_way(&mut self) {
         crate::cover!("repairs wait for memory");
         let moving: FxHashSet<_> =
@@ -145,7 +159,7 @@ impl StorageMut<'_> {
         let mut is_idle = true;
         let lowest_with_room =
             (0..line::RANKS).find(|&it| self.storage.repairs.room(&self.cx.limits, it + 1) > 0);
-        for (pack, entry @ Awake { woken, can_wait, rank, .. }) in
+        for (pack, entry @ Awake { woken, can_wait, was_secure, rank, .. }) in
             std::mem::take(&mut self.storage.repairs.awake)
         {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
@@ -160,7 +174,8 @@ impl StorageMut<'_> {
                 .ledger
                 .pack(pack)
                 .is_some_and(|cell| self.is_at_rest(cell) && !self.must_move_on(cell));
-            is_idle &= can_wait && !at_rest && !moving.contains(&pack);
+            let is_done = at_rest || !is_rover && !was_secure && self.has_secure_keepers(pack);
+            is_idle &= can_wait && !is_done && !moving.contains(&pack);
             let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = match self.neighbours.is_in_touch() {
                 true => woken + patience <= self.cx.now,
@@ -168,7 +183,7 @@ impl StorageMut<'_> {
             };
             if moving.contains(&pack)
                 || self.storage.shelf.to_recheck.contains(pack)
-                || !at_rest && !passed_over
+                || !is_done && !passed_over
             {
                 self.storage.repairs.awake.insert(pack, entry);
             } else if self.is_done_with(stored)

@@ -116,6 +116,7 @@ impl StorageMut<'_> {
         self.review_standbys();
         self.list_unoffered();
         self.retry_checks();
+        self.storage.thirds_mut().review_words(self.cx);
         self.review_holds();
         self.declare_spent();
         self.evict_spent_copies();

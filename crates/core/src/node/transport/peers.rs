@@ -11,7 +11,7 @@ use crate::ledger::{Shard, ShardKey};
 use crate::node::context::kind_digest;
 use crate::node::neighbours::{Peer, SendQueue, Told};
 use crate::node::signals::Signal;
-use crate::policy::{Figure, Figures, Load};
+use crate::policy::{Figure, Load};
 use crate::sync::{SyncMessage, is_scoped};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::wire::{Gauges, Message};
@@ -272,7 +272,7 @@ impl TransportMut<'_> {
             slots: self.slots.slot_count(self.cx),
             queued_tasks: self.agenda.len() as u32,
             written_min: (self.cx.mission_time() / MINUTE) as u32,
-            figures: (self.storage.thirds().report(Figures::default()))
+            figures: (self.storage.thirds().profile(self.cx, self.neighbours))
                 .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
                 .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))

@@ -3,26 +3,32 @@
 //! Such a copy takes no token, so it goes whenever its room is needed, and no rule for deleting counts
 //! on it. Its holder takes a token once a keeper is overdue, like any node that has the bytes.
 //!
-//! The ledger does not tell of cache. So these *stations* tell each other directly for which packs they
-//! *vouch*: those that they cache, and those that they keep and have heard a third station to cache. A
-//! kept pack for which no station vouches is *bare*.
+//! The ledger does not tell of cache. So each of these *stations* gives its [word](words) of what it caches
+//! to those that it meets or writes to, and a keeper passes that on to the other keeper. A kept pack of
+//! which no word holds is *bare*.
 
+mod ageing;
 mod lots;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::ageing::{Ageing, patience};
 use self::lots::Lot;
+use self::words::{Word, Words, losses_figure};
 use crate::figures::ThirdsHindrance as Hindrance;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::digest_of;
 use crate::ledger::shard::SERIES_PACKS;
 use crate::node::context::Context;
+use crate::node::neighbours::Neighbours;
 use crate::node::shelf::Tally;
 use crate::node::storage::stowing::TURN_GAP;
 use crate::node::storage::{Storage, StorageMut, Tenant};
 use crate::policy::{Figure, Figures};
+use crate::record::Bare;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
 use crate::wire::{Message, Vouch};
@@ -31,8 +37,6 @@ use crate::wire::{Message, Vouch};
 const REST_AN_ENTRY: Millis = SECOND;
 const LEAST_REST: Millis = 5 * SECOND;
 const LONGEST_REST: Millis = 20 * MINUTE;
-/// A pack is *late* once it has been bare for one to two of these shares of the `silence`.
-const PATIENCE_SHARE: u64 = 4;
 /// A station with room for under one part in this many of its disk tells of none.
 const SLIVER_SHARE: u64 = 256;
 
@@ -50,21 +54,22 @@ pub struct Thirds {
     /// The packs that rest on this node and another station, by that one.
     kept: BTreeMap<NodeId, PackSet>,
     cached: PackSet,
-    /// The stations that this start has heard from.
+    /// How many packs of those have left the shelf in this start.
+    losses: u32,
+    /// As many as its profile has, and when that may next be renewed for more.
+    published: (u32, Millis),
+    words: Words,
+    /// The stations with which this start has had a session.
     neighbours: BTreeMap<NodeId, Neighbour>,
     /// Any of that has changed since the last review, from which all the rest stems.
     is_stale: bool,
     next_review: Millis,
-    vouched: PackSet,
     bare: PackSet,
     /// Those that were bare at that time, and those that the stations around have all spoken since.
     doubtful: (PackSet, Millis),
     surely_bare: PackSet,
-    /// Those that have been bare since the last ageing, and since the one before.
-    aged: PackSet,
-    late: PackSet,
-    next_ageing: Millis,
-    /// For each other keeper, the stations that could take third copies now.
+    ageing: Ageing,
+    /// For each other keeper, the stations that should take third copies now.
     takers: BTreeMap<NodeId, Vec<NodeId>>,
     /// It has heard from every station that it usually meets, or has waited long enough.
     is_informed: bool,
@@ -79,7 +84,6 @@ pub struct Thirds {
 
 #[derive(Debug, Default)]
 struct Neighbour {
-    vouched: PackSet,
     is_full: bool,
     heard_at: Millis,
     lot: Lot,
@@ -89,6 +93,12 @@ struct Neighbour {
 /// series, which keeps the sets small.
 fn claim(pack: PackId, node: NodeId) -> u64 {
     digest_of(&(pack.start, pack.seq / SERIES_PACKS, node))
+}
+
+/// Only one keeper counts a bare pack. An archive is the likelier to hear late.
+fn counts_for_both(cx: &Context, other: NodeId) -> bool {
+    let rank = |node| (cx.fleet.role(node) == Role::Archive, node);
+    rank(cx.me) < rank(other)
 }
 
 impl Thirds {
@@ -125,8 +135,8 @@ impl Thirds {
     pub fn note_new(&mut self, cx: &Context, pack: PackId, cell: &PackCell, bytes: u64) {
         let is_filed = |other| self.kept.get(&other).is_some_and(|it| it.contains(pack));
         if self.bare_bytes.is_some()
-            && cell.keepers().any(|other| cx.me < other && is_filed(other))
-            && !self.neighbours.values().any(|it| it.vouched.contains(pack))
+            && cell.keepers().any(|other| counts_for_both(cx, other) && is_filed(other))
+            && self.words.holders_of(pack).all(|it| cell.kept_by(it))
         {
             self.counted.add(pack, bytes);
             self.take_count();
@@ -147,14 +157,32 @@ impl Thirds {
         other_keeper.map_or(&mut self.cached, |node| self.kept.entry(node).or_default())
     }
 
-    fn unfile(&mut self, pack: PackId) {
-        self.is_stale |= self.kept.values_mut().chain([&mut self.cached]).any(|it| it.remove(pack));
+    /// Tells whether it was filed.
+    fn unfile(&mut self, pack: PackId) -> bool {
+        let was_filed = self.kept.values_mut().chain([&mut self.cached]).any(|it| it.remove(pack));
+        self.is_stale |= was_filed;
+        was_filed
     }
 
-    /// The pack has left the shelf.
+    /// The pack has left the shelf. An earlier word may speak of it even if it was kept here since.
     pub fn forget(&mut self, pack: PackId, bytes: u64) {
-        self.unfile(pack);
+        if self.unfile(pack) {
+            self.losses = self.losses.saturating_add(1);
+        }
         self.counted.forget(pack, bytes);
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, earlier: Bare) {
+        self.ageing = Ageing::resume(cx, earlier);
+    }
+
+    /// Call now and then, since clocks and profiles may have voided a word.
+    pub fn review_words(&mut self, cx: &Context) {
+        self.is_stale |= self.words.review(cx) || self.has_losses_to_publish(cx);
+    }
+
+    fn has_losses_to_publish(&self, cx: &Context) -> bool {
+        self.published.0 != self.losses && self.published.1 <= cx.now
     }
 
     /// Packs were stowed, or some node has gone missing or come back.
@@ -169,18 +197,27 @@ impl Thirds {
         figures.with(Figure::ThirdsHindrance, self.hindrance.map(|it| it as u64))
     }
 
+    /// The same, with what other stations read in its profile.
+    pub fn profile(&self, cx: &Context, neighbours: &Neighbours) -> Figures {
+        let lost = (self.losses > 0).then(|| losses_figure(cx.start, self.losses));
+        let by_letter = self.by_letter(cx, neighbours).into_iter().map(|node| node.0.into());
+        let figures = self.report(Figures::default()).with(Figure::ThirdsLost, lost);
+        figures.with_all(Figure::ByLetter, by_letter)
+    }
+
+    /// The stations that have only letters to this one, which carry no third copies.
+    fn by_letter(&self, cx: &Context, neighbours: &Neighbours) -> BTreeSet<NodeId> {
+        let writers = neighbours.correspondents.keys().copied().filter(|_| self.is_on(cx));
+        writers.filter(|it| cx.fleet.is_station(*it) && !self.neighbours.contains_key(it)).collect()
+    }
+
     /// Of a copy that this node does not keep. Where two stations cache a pack, both agree that one has
     /// the third copy: one that has it anyway, as a destination does, or else by their claims.
     pub fn worth(&self, cx: &Context, pack: PackId, cell: &PackCell, is_results: bool) -> Worth {
         let standing = |node| (cell.arrival(node) == Some(Arrived::Here), claim(pack, node));
-        let has_third = |(&node, it): (&NodeId, &Neighbour)| {
-            !cell.kept_by(node)
-                && it.vouched.contains(pack)
-                && !cx.suspects.is_suspect(node)
-                && standing(node) > standing(cx.me)
-        };
+        let has_third = |node| !cell.kept_by(node) && standing(node) > standing(cx.me);
         match is_results {
-            _ if !self.cached.contains(pack) || self.neighbours.iter().any(has_third) => {
+            _ if !self.cached.contains(pack) || self.words.holders_of(pack).any(has_third) => {
                 Worth::Cache
             }
             true => Worth::ThirdOfResults,
@@ -188,15 +225,46 @@ impl Thirds {
         }
     }
 
-    pub fn hear(&mut self, cx: &Context, from: NodeId, added: &PackSet, gone: Option<&PackSet>) {
-        if self.is_on(cx) && cx.fleet.is_station(from) {
-            let vouched = &mut self.neighbours.entry(from).or_default().vouched;
-            *vouched = gone.map(|gone| vouched.without(gone)).unwrap_or_default().with(added);
-            self.is_stale = true;
-            // A contact may be short, and must not be spent on what was last heard.
-            if gone.is_none() {
-                self.next_review = 0;
-            }
+    pub fn hear(&mut self, cx: &Context, from: NodeId, vouch: Vouch, by_letter: bool) {
+        let holder = vouch.holder.node;
+        let is_station =
+            |node| node != cx.me && cx.fleet.contains(node) && cx.fleet.is_station(node);
+        if !self.is_on(cx) || !is_station(from) || !is_station(holder) {
+            return;
+        } else if !by_letter {
+            self.neighbours.entry(from).or_default();
+        }
+        // A contact may be short, and must not be spent on what was last heard.
+        let begins_session = !by_letter && vouch.gone.is_none();
+        if self.words.hear(from, vouch) || begins_session {
+            self.next_review = 0;
+        }
+        self.is_stale = true;
+    }
+
+    /// This node's own word, and those that it has heard of the packs which it keeps with that station.
+    fn words_for(&self, cx: &Context, to: NodeId) -> Vec<Word> {
+        if !self.is_on(cx) || !cx.fleet.is_station(to) {
+            return Vec::new();
+        }
+        let own = Word { holder: cx.start, losses: self.losses, packs: self.cached.clone() };
+        let others = self.words.at_first_hand().filter(|it| it.holder.node != to);
+        let others = others.filter_map(|it| {
+            let packs = it.packs.within(self.kept.get(&to)?);
+            (!packs.is_empty()).then_some(Word { packs, ..*it })
+        });
+        [own].into_iter().chain(others).collect()
+    }
+
+    /// All that a station should know, for a letter.
+    pub fn vouches_for(&self, cx: &Context, to: NodeId) -> Vec<Vouch> {
+        self.words_for(cx, to).iter().map(|word| word.since(None)).collect()
+    }
+
+    fn tell(&mut self, cx: &mut Context, peer: NodeId) {
+        let words = self.words_for(cx, peer);
+        for vouch in self.words.tell(peer, words) {
+            cx.send(peer, Message::Vouch(vouch));
         }
     }
 
@@ -219,16 +287,20 @@ impl Thirds {
         nodes.filter(|&it| cx.fleet.is_station(it) && !cx.suspects.is_suspect(it)).collect()
     }
 
-    /// Those around this node whose word it can wait for. Letters do not vouch.
-    fn speakers(&self, cx: &Context, writes_letters: impl Fn(&NodeId) -> bool) -> BTreeSet<NodeId> {
-        let mut around = self.stations_around(cx, cx.me);
-        around.retain(|it| self.neighbours.contains_key(it) || !writes_letters(it));
-        around
-    }
-
-    /// Those that could take third copies of what rests here and on the `other` keeper.
-    fn takers_beside(&self, cx: &Context, other: NodeId) -> Result<Vec<NodeId>, Hindrance> {
-        let mut takers = &self.stations_around(cx, cx.me) | &self.stations_around(cx, other);
+    /// Those that should take third copies of what rests here and on the `other` keeper. This node has
+    /// sessions with the `speakers`.
+    fn takers_beside(
+        &self,
+        cx: &Context,
+        speakers: &BTreeSet<NodeId>,
+        other: NodeId,
+    ) -> Result<Vec<NodeId>, Hindrance> {
+        let theirs = cx.ledger.profile(other).map(|it| &it.value.figures);
+        let mut takers = self.stations_around(cx, other);
+        for node in theirs.into_iter().flat_map(|it| it.all(Figure::ByLetter)) {
+            takers.retain(|it| u64::from(it.0) != node);
+        }
+        takers.extend(speakers);
         takers.retain(|&node| node != cx.me && node != other);
         if takers.is_empty() {
             return Err(Hindrance::Nodes);
@@ -248,38 +320,29 @@ impl Thirds {
         if takers.is_empty() { Err(Hindrance::Room) } else { Ok(Vec::from_iter(takers)) }
     }
 
-    /// Finds the bare packs, and who could take them. Gives those that this node counts, and vouches for.
-    fn survey(&mut self, cx: &Context) -> (PackSet, PackSet) {
+    /// Finds the bare packs, and who should take them. Gives those that this node counts.
+    fn survey(&mut self, cx: &Context, speakers: &BTreeSet<NodeId>) -> PackSet {
         let (mut all_bare, mut counted) = (PackSet::default(), PackSet::default());
-        let mut vouched = self.cached.clone();
         (self.takers, self.hindrance) = Default::default();
         self.kept.retain(|_, kept| !kept.is_empty());
         for (&other, kept) in &self.kept {
-            let takers = self.takers_beside(cx, other);
-            let (mut bare, is_missed) = (kept.clone(), cx.suspects.is_suspect(other));
-            // The other keeper's word is second hand. Passed on, it could go round for ever.
-            for (&node, it) in self.neighbours.iter().filter(|&(&node, _)| node != other) {
-                if !is_missed && !cx.suspects.is_suspect(node) {
-                    bare = bare.without(&it.vouched);
-                }
-            }
-            vouched = vouched.with(&kept.without(&bare));
-            if let Some(it) = self.neighbours.get(&other).filter(|_| !is_missed) {
-                bare = bare.without(&it.vouched);
-            }
-            match takers {
+            let is_missed = cx.suspects.is_suspect(other);
+            let thirds = self.words.current().filter(|&(node, _)| node != other && !is_missed);
+            let bare = thirds.fold(kept.clone(), |bare, (_, packs)| bare.without(packs));
+            let counts = is_missed || counts_for_both(cx, other);
+            match self.takers_beside(cx, speakers, other) {
                 _ if bare.is_empty() => continue,
-                Ok(_) if is_missed => {}
-                Ok(takers) => _ = self.takers.insert(other, takers),
-                Err(hindrance) => self.hindrance = self.hindrance.max(Some(hindrance)),
+                Ok(takers) if !is_missed => _ = self.takers.insert(other, takers),
+                Err(hindrance) if counts => self.hindrance = self.hindrance.max(Some(hindrance)),
+                _ => {}
             }
-            if is_missed || cx.me < other {
+            if counts {
                 counted = counted.with(&bare);
             }
             all_bare = all_bare.with(&bare);
         }
         self.bare = all_bare;
-        (counted, vouched)
+        counted
     }
 
     /// A former keeper still has the pack, and says so only at its next review. Nor does a start know
@@ -301,17 +364,18 @@ impl Thirds {
         self.surely_bare = surely_bare;
     }
 
-    fn age(&mut self, cx: &Context, speakers: &BTreeSet<NodeId>) {
-        (self.aged, self.late) = (self.aged.within(&self.bare), self.late.within(&self.bare));
-        let patience = cx.fleet.silence / PATIENCE_SHARE;
-        if self.next_ageing <= cx.now {
-            self.late = std::mem::replace(&mut self.aged, self.bare.clone());
-            self.next_ageing = cx.now + patience;
-        }
-        self.is_informed |=
-            patience <= cx.now || speakers.iter().all(|it| self.neighbours.contains_key(it));
-        let is_late = Some(Hindrance::Links).filter(|_| !self.late.is_empty());
-        self.hindrance = self.hindrance.max(is_late).filter(|_| self.is_informed);
+    /// A start knows of no copy until it is told. Letters are slow, so it waits for those only if it has
+    /// no sessions.
+    fn inform(&mut self, cx: &Context, speakers: &BTreeSet<NodeId>, counted: &PackSet) {
+        let has_heard = |nodes: &BTreeSet<_>| nodes.iter().all(|&it| self.words.has_heard(it));
+        let has_all = match speakers.is_empty() {
+            true => counted.is_empty() || has_heard(&self.stations_around(cx, cx.me)),
+            false => has_heard(speakers),
+        };
+        self.is_informed |= has_all || patience(cx) <= cx.now;
+        let is_late = !self.ageing.late().within(counted).is_empty();
+        let hindrance = self.hindrance.max(is_late.then_some(Hindrance::Links));
+        self.hindrance = hindrance.filter(|_| self.is_informed);
     }
 }
 
@@ -347,33 +411,28 @@ impl Storage {
 impl StorageMut<'_> {
     /// Tells a station all that this node vouches for, once their session is level. Only changes follow.
     pub fn vouch_to(&mut self, peer: NodeId) {
-        let thirds = self.storage.thirds();
-        if thirds.is_on(self.cx) && self.cx.fleet.is_station(peer) {
-            let (holder, added) = (self.cx.start, thirds.vouched.clone());
-            self.cx.send(peer, Message::Vouch(Vouch { holder, losses: 0, added, gone: None }));
-        }
+        self.storage.thirds_mut().words.begin_session(peer);
+        self.storage.thirds_mut().tell(self.cx, peer);
     }
 
-    /// Tells whether the [`Hindrance`] has changed, or the room has run out or come back.
+    /// Tells whether the [`Hindrance`] has changed, copies were lost, or the room has run out or come back.
     pub fn review_thirds_in_time(&mut self) -> bool {
         let Storage { custody, shelf, stowing, .. } = &mut *self.storage;
         let (thirds, cx) = (&mut custody.thirds, &mut *self.cx);
-        let is_wanted = thirds.is_on(cx) && (thirds.is_stale || thirds.next_ageing <= cx.now);
+        let is_wanted = thirds.is_on(cx) && (thirds.is_stale || thirds.ageing.is_due(cx));
         if !is_wanted || !cx.is_due(thirds.next_review) {
             return false;
         }
         let earlier = thirds.hindrance;
-        let (counted, vouched) = thirds.survey(cx);
-        let speakers = thirds.speakers(cx, |it| self.neighbours.correspondents.contains_key(it));
+        let speakers = &thirds.stations_around(cx, cx.me) - &thirds.by_letter(cx, self.neighbours);
+        thirds.words.review(cx);
+        let counted = thirds.survey(cx, &speakers);
         thirds.settle_doubts(cx, &speakers);
-        thirds.age(cx, &speakers);
-
-        let (added, gone) = (vouched.without(&thirds.vouched), thirds.vouched.without(&vouched));
-        thirds.vouched = vouched;
+        thirds.ageing.review(cx, &thirds.bare);
+        thirds.inform(cx, &speakers, &counted);
         for (&id, peer) in &self.neighbours.peers {
-            if peer.level && cx.fleet.is_station(id) && !(added.is_empty() && gone.is_empty()) {
-                let (added, gone) = (added.clone(), Some(gone.clone()));
-                cx.send(id, Message::Vouch(Vouch { holder: cx.start, losses: 0, added, gone }));
+            if peer.level && cx.fleet.is_station(id) {
+                thirds.tell(cx, id);
             }
         }
 
@@ -397,7 +456,11 @@ impl StorageMut<'_> {
         for neighbour in thirds.neighbours.values_mut() {
             neighbour.lot.end_rest();
         }
-        let has_changed = thirds.hindrance != earlier;
+        let has_lost = thirds.has_losses_to_publish(cx);
+        if has_lost {
+            thirds.published = (thirds.losses, cx.now + LONGEST_REST);
+        }
+        let has_changed = thirds.hindrance != earlier || has_lost;
         self.evict_fourth_copies();
         let room = self.storage.ample_room_for_thirds(self.cx);
         let had_room = std::mem::replace(&mut self.storage.thirds_mut().room, room).is_some();

@@ -7,12 +7,16 @@ use crate::node::neighbours::{Correspondent, MOST_SHIPMENTS, Peer, ROUND};
 use crate::node::transport::TransportMut;
 use crate::policy::Load;
 use crate::sync::Scope;
-use crate::wire::{Bulletin, Fate, Outcome};
+use crate::time::SECOND;
+use crate::wire::{Bulletin, Fate, Outcome, Vouch};
 
 /// Ranges past these are left out of a bulletin, and so are sent again.
 const MOST_RANGES: usize = 4096;
 /// A bulletin has one ask and one range for so many bytes that a letter may have, at most.
 const LETTER_BYTES_AN_ENTRY: u64 = 100;
+/// Word of third copies takes one part in this many of a link, at most.
+const VOUCH_SHARE: u64 = 128;
+const VOUCH_BYTES_AN_ENTRY: u64 = 40;
 const MOST_BEACONS: usize = 4096;
 /// A correspondent that has not told its room is taken to have one part in this many of its disk.
 pub const ASSUMED_ROOM_SHARE: u64 = 16;
@@ -21,6 +25,7 @@ impl TransportMut<'_> {
     pub(super) fn write_bulletin(&mut self, to: NodeId) -> Vec<u8> {
         let load = Load { lanes: Vec::new(), ..self.summary().load() };
         let (gauges, now) = (self.summary().gauges(), self.cx.now);
+        let vouches = self.vouches_in_time(to);
         let correspondent = self.neighbours.correspondents.entry(to).or_default();
         let most = (correspondent.allowance.letter_bytes / LETTER_BYTES_AN_ENTRY) as usize;
         let (mut answers, mut ranges_left) = (Vec::new(), MOST_RANGES.min(most));
@@ -56,11 +61,27 @@ impl TransportMut<'_> {
                 .filter_map(|it| self.cx.postmark(it))
                 .take(beacons - 1)
                 .collect(),
-            vouches: Vec::new(),
+            vouches,
         };
         // Only a scope has no bound, and to state none is to take everything.
         let encoded = Some(bulletin.encode()).filter(|it| it.len() <= MAX_LETTER_BYTES * 2 / 3);
         encoded.unwrap_or_else(|| Bulletin { scope: None, ..bulletin }.encode())
+    }
+
+    /// Word of third copies is repeated whole, as often as a small share of the link allows.
+    fn vouches_in_time(&mut self, to: NodeId) -> Vec<Vouch> {
+        let (correspondent, now) =
+            (self.neighbours.correspondents.entry(to).or_default(), self.cx.now);
+        let Some(rate) = correspondent.bytes_per_s.filter(|_| correspondent.next_vouches <= now)
+        else {
+            return Vec::new();
+        };
+        let vouches = self.storage.thirds().vouches_for(self.cx, to);
+        let entries: usize = vouches.iter().map(|it| 1 + it.added.entries()).sum();
+        let bytes = entries as u64 * VOUCH_BYTES_AN_ENTRY;
+        correspondent.next_vouches = now + (bytes * VOUCH_SHARE * SECOND / rate).max(ROUND / 2);
+        let most = correspondent.allowance.letter_bytes.min(MAX_LETTER_BYTES as u64) / 4;
+        if bytes <= most { vouches } else { Vec::new() }
     }
 
     pub fn hear_bulletin(&mut self, letter: &Letter, mut bulletin: Bulletin) {
@@ -87,7 +108,7 @@ impl TransportMut<'_> {
 
         if is_new_start {
             (correspondent.scope, correspondent.is_delta_due) = (None, true);
-            correspondent.next_beacons = 0;
+            (correspondent.next_beacons, correspondent.next_vouches) = (0, 0);
         }
 
         bulletin.asks.truncate(MOST_SHIPMENTS);

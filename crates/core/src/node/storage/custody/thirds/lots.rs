@@ -33,16 +33,16 @@ impl Thirds {
     }
 
     /// Both keepers choose the same station, so that a pack gets no fourth copy. Any will do for one
-    /// that is late, so no slow link or difference of views leaves it bare.
+    /// that is late, so no basin, slow link or difference of views leaves it bare.
     fn is_for(&self, cx: &Context, pack: PackId, peer: NodeId) -> bool {
-        let mut takers = self.takers.iter().filter(|(_, takers)| takers.contains(&peer));
         let is_kept = |other| self.kept.get(other).is_some_and(|it| it.contains(pack));
-        let Some((&other, takers)) = takers.find(|(other, _)| is_kept(other)) else { return false };
+        let found = self.takers.iter().find(|(other, _)| **other != peer && is_kept(other));
+        let Some((&other, takers)) = found else { return false };
         // The pack will drain to an archive anyway, and a lander's copy is then the third.
         let is_archive = |node| cx.fleet.role(node) == Role::Archive;
         let drains = |node| is_archive(node) && !(is_archive(cx.me) && is_archive(other));
         let chosen = takers.iter().max_by_key(|&&node| (drains(node), claim(pack, node)));
-        self.late.contains(pack)
+        self.ageing.late().contains(pack)
             || chosen == Some(&peer) && (takers.len() == 1 || self.surely_bare.contains(pack))
     }
 }
