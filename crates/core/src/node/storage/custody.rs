@@ -149,7 +149,7 @@ impl StorageMut<'_> {
 
     /// Deletes an open pack of which every item is saved in another, so that nothing is to be booked or sought.
     pub(super) fn unshelve_unseen(&mut self, pack: PackId) {
-        let is_open = self.storage.packing.open_packs().any(|open| open == pack);
+        let is_open = self.storage.packing.first_of(pack).is_some();
         assert!(is_open, "pack {pack} is closed, so a peer may count on it");
         self.remove_pack(pack);
         self.cx.write(Write::DropPack(pack));

@@ -48,8 +48,13 @@ impl Packing {
         self.open.values().copied()
     }
 
+    /// The open packs but for standbys.
+    fn filling(&self) -> impl Iterator<Item = (&Stream, &PackId)> {
+        self.open.iter().take_while(|(stream, _)| !matches!(stream, Stream::Standby(..)))
+    }
+
     /// Each with its first pack.
-    pub(super) fn standbys(&self) -> impl Iterator<Item = (PackId, PackId)> {
+    pub(super) fn standbys(&self) -> impl ExactSizeIterator<Item = (PackId, PackId)> {
         self.standbys.iter().map(|(&standby, &(first, _))| (standby, first))
     }
 
@@ -74,17 +79,12 @@ pub(super) enum Stream {
         to: Vec<NodeId>,
         grade: u64,
     },
-    /// [Repeated](super::repeats) puts of what is in this pack, which has left. This start adds to part 0.
-    Standby(PackId, u32),
     /// What is moved out of this rotten pack. A pack goes only once all of it is released, so other
     /// data would keep these from their release.
     Salvage(PackId),
-}
-
-impl Stream {
-    fn is_standby(&self) -> bool {
-        matches!(self, Self::Standby(..))
-    }
+    /// [Repeated](super::repeats) puts of what is in this pack, which has left. This start adds to part 0.
+    /// There can be many, so they come last.
+    Standby(PackId, u32),
 }
 
 /// An item of a pack that an earlier start left open.
@@ -199,6 +199,9 @@ impl StorageMut<'_> {
 
     /// Adds a dataset that was made here to the open pack of its stream.
     pub fn append(&mut self, item: Item, label: Label, bytes: Staged) {
+        if label.is_results() {
+            self.storage.note_output(self.cx, self.cx.full_size(item.blob.size));
+        }
         self.append_from(None, item, label, bytes);
     }
 
@@ -310,12 +313,7 @@ impl StorageMut<'_> {
 
     /// A standby stays open.
     pub fn close_packs(&mut self) {
-        self.close_those(|stream| !stream.is_standby());
-    }
-
-    pub(super) fn close_those(&mut self, is_meant: impl Fn(&Stream) -> bool) {
-        let streams = self.storage.packing.open.keys().filter(|it| is_meant(it));
-        let streams: Vec<_> = streams.cloned().collect();
+        let streams = Vec::from_iter(self.storage.packing.filling().map(|it| it.0.clone()));
         for stream in &streams {
             self.close_pack(stream);
         }
@@ -323,13 +321,12 @@ impl StorageMut<'_> {
 
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub fn close_packs_in_time(&mut self) {
-        let waiting = !self.storage.packing.open.keys().all(Stream::is_standby)
-            && self.neighbours.is_in_touch();
+        let waiting =
+            self.storage.packing.filling().next().is_some() && self.neighbours.is_in_touch();
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
             |&pack: &PackId| self.requests.wanters(pack).iter().any(|&n| n != self.cx.me);
-        let mut open = self.storage.packing.open.iter();
-        let wanted = open.any(|(stream, pack)| !stream.is_standby() && is_wanted(pack));
+        let wanted = self.storage.packing.filling().any(|(_, pack)| is_wanted(pack));
         if waiting
             && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.agenda.is_busy())))
         {
@@ -417,8 +414,11 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn close_if_open(&mut self, pack: PackId) {
-        let stream = self.storage.packing.open.iter().find(|(_, open)| **open == pack);
-        if let Some(stream) = stream.map(|(stream, _)| stream.clone()) {
+        let packing = &self.storage.packing;
+        let standby =
+            packing.standbys.get(&pack).map(|&(first, part)| Stream::Standby(first, part));
+        let other = || packing.filling().find(|(_, open)| **open == pack).map(|it| it.0.clone());
+        if let Some(stream) = standby.or_else(other) {
             self.close_pack(&stream);
         }
     }

@@ -21,6 +21,10 @@ const AWAITED_SHARE: u64 = 2;
 const LIKE_PACKS: u64 = 16;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
 const RESULTS_SHARE: u64 = 20;
+/// Slight results, such as alerts, may overdraw that share by one part in this many of it.
+const OVERDRAFT_SHARE: u64 = 8;
+/// A result is slight if so many like it fit in what is left of the overdraft.
+const SLIGHT_RESULTS: u64 = 16;
 /// One part in this many of an archive is kept for deliveries and fetches.
 const REQUESTS_SHARE: u64 = 4;
 /// One part in this many of a relay is open to no repairs but those that an archive sends.
@@ -38,6 +42,8 @@ pub struct Disk {
     staged_bytes: u64,
     /// The estimated size of the results that have yet to come home to this node.
     awaited_bytes: u64,
+    /// What slight results have taken since there was last room for others.
+    overdrawn_bytes: u64,
     shortages: Shortages,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
@@ -134,6 +140,20 @@ impl Storage {
     fn reserve_for_raw(&self, cx: &Context) -> u64 {
         let for_results = self.disk_bytes(cx) / RESULTS_SHARE;
         if cx.fleet.is_relay(cx.me) { 0 } else { self.reserve(cx).saturating_sub(for_results) }
+    }
+
+    fn overdraft(&self, cx: &Context) -> u64 {
+        self.capacity(cx) / RESULTS_SHARE / OVERDRAFT_SHARE
+    }
+
+    /// Call before a result or log that was made here is stored.
+    pub(super) fn note_output(&mut self, cx: &Context, bytes: u64) {
+        let (room, overdraft) = (self.room_for(cx, Tenant::Output), self.overdraft(cx));
+        if room > overdraft {
+            self.disk.overdrawn_bytes = 0;
+        } else if room <= overdraft / SLIGHT_RESULTS {
+            self.disk.overdrawn_bytes += bytes;
+        }
     }
 
     /// The room that is kept for this node's own instrument and outputs.
@@ -283,13 +303,12 @@ impl Storage {
         let room = free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2));
         // A result that a peer has been offered cannot be deleted again. But one that takes nearly the
         // whole disk could be made at no other time than while that is empty.
-        let beside_raw = || free.saturating_sub(self.reserve_for_raw(cx));
-        match tenant {
-            Tenant::Output if stuck > share => {
-                room.min(beside_raw().max(share.saturating_sub(results)))
-            }
-            _ => room,
+        if tenant != Tenant::Output || stuck <= share || self.reserve_for_raw(cx) == 0 {
+            return room;
         }
+        let beside_raw = free.saturating_sub(self.reserve_for_raw(cx) + self.overdraft(cx));
+        let slight = self.overdraft(cx).saturating_sub(self.disk.overdrawn_bytes) / SLIGHT_RESULTS;
+        room.min(beside_raw.max(share.saturating_sub(results)).max(slight))
     }
 
     fn is_passage_taken(&self) -> bool {

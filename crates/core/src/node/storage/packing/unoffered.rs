@@ -58,7 +58,7 @@ impl Storage {
         &'a self,
         cx: &'a Context,
     ) -> impl Iterator<Item = (PackId, u64)> {
-        let open = self.packing.open.iter().filter(|it| matches!(it.0, Stream::Results { .. }));
+        let open = self.packing.filling().filter(|it| matches!(it.0, Stream::Results { .. }));
         let closed = self.packing.unlisted.keys().rev().chain(self.packing.unoffered.iter().rev());
         let packs = open.map(|it| it.1).chain(closed).copied();
         let unsaved = packs.filter(|&pack| cx.ledger.pack(pack).is_none_or(|it| !it.was_saved()));

@@ -28,7 +28,8 @@ impl StorageMut<'_> {
     ) -> Result<Vec<ExactRelease>, Refusal> {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
-        self.close_those(|_| true);
+        self.close_packs();
+        self.close_standbys(|_, _, _| true);
         let known = of_known_packs(&self.cx.ledger, self.cx.me);
         let exact = |release: Release, matched: &[String]| {
             let mut release = Release { horizon: known.release.horizon.clone(), ..release };

@@ -16,12 +16,16 @@ use crate::time::{MINUTE, Millis};
 /// Keepers in reach answer sooner than this, which frees the room at no cost.
 const TIME_TO_CONFIRM: Millis = 10 * MINUTE;
 
+const LOOKS_A_MILLISECOND: Millis = 16;
+
 #[derive(Debug, Default)]
 pub struct Standbys {
     /// The first pack of each that an earlier start left, until those are taken up.
     pub(in crate::node::storage) left: BTreeMap<PackId, PackId>,
     /// Since when room has been short while a peer was in session.
     pressed_since: Option<Millis>,
+    /// When to look again for those that are wanted.
+    next_look: Millis,
 }
 
 impl Storage {
@@ -64,6 +68,11 @@ impl StorageMut<'_> {
 
     /// A keeper in session can serve whoever asks.
     pub(in crate::node::storage) fn close_wanted_standbys(&mut self) {
+        if self.cx.now < self.storage.repeats.standbys.next_look {
+            return;
+        }
+        let count = self.storage.packing.standbys().len() as Millis;
+        self.storage.repeats.standbys.next_look = self.cx.now + count / LOOKS_A_MILLISECOND;
         self.close_standbys(|this, standby, first| {
             let mut keepers = this.cx.ledger.pack(first).into_iter().flat_map(|it| it.keepers());
             this.requests.wanters(standby).iter().any(|&node| node != this.cx.me)
@@ -71,7 +80,10 @@ impl StorageMut<'_> {
         });
     }
 
-    fn close_standbys(&mut self, is_meant: impl Fn(&Self, PackId, PackId) -> bool) {
+    pub(in crate::node::storage) fn close_standbys(
+        &mut self,
+        is_meant: impl Fn(&Self, PackId, PackId) -> bool,
+    ) {
         let meant = self.storage.packing.standbys().filter(|it| is_meant(self, it.0, it.1));
         for (standby, _) in Vec::from_iter(meant) {
             self.close_if_open(standby);
