@@ -649,3 +649,12 @@ fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_en
     }
     assert!(was_overtaken, "no contact ended between the unpin and the pin");
 }
+
+#[test]
+fn a_pin_on_a_retired_node_is_refused_since_it_would_hold_nothing() {
+    let mut bench = Bench::new();
+    assert!(order(&mut bench, 0, 0..1, true));
+    bench.command(0, Command::Retire(ON)).unwrap();
+    assert!(!order(&mut bench, 0, 1..2, true));
+    assert!(order(&mut bench, 0, 0..1, false));
+}

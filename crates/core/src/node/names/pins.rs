@@ -16,7 +16,7 @@ impl NamesMut<'_> {
         names.iter().try_for_each(|name| check_name(name))?;
         let names = BTreeSet::from_iter(names);
         let keys = BTreeSet::from_iter(names.iter().map(|name| NameKey::of(name)));
-        let ledger = &mut self.cx.ledger;
+        let (is_retired, ledger) = (self.cx.is_retired(node), &mut self.cx.ledger);
         let pinned = keys.iter().filter(|&&name| ledger.is_pinned(node, name)).count() as u32;
         let unpinned = keys.len() as u32 - pinned;
         if !keep {
@@ -26,7 +26,12 @@ impl NamesMut<'_> {
             let unchanged = unpinned - unknown;
             return Ok(Reply::Pinned { changed: pinned, unchanged, unknown, released: 0 });
         }
-        if unpinned > 0 && ledger.pins(node).count() + unpinned as usize > PINS {
+        if is_retired {
+            let name = &self.cx.fleet.node(node).name;
+            return Err(Refusal::Invalid(format!(
+                "{name} is retired, so a pin on it would hold nothing"
+            )));
+        } else if unpinned > 0 && ledger.pins(node).count() + unpinned as usize > PINS {
             return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
         }
         ledger.pin(node, self.cx.start, &keys);
