@@ -213,6 +213,11 @@ impl Clocks {
         self.stored.map_or(0, |it| it.likely_s() * SECOND)
     }
 
+    /// That of this start.
+    pub fn generation(&self) -> u32 {
+        self.generation
+    }
+
     /// The own clock of the last start that stored any on this disk.
     pub fn stored(&self) -> Option<Beacon> {
         self.stored

@@ -57,15 +57,31 @@ enum Fate {
     Released,
     Spent,
     Swept,
-    Renewed { released: bool, swept: bool, renewals: ThinVec<Renewal> },
+    Renewed {
+        released: bool,
+        swept: bool,
+        renewals: ThinVec<Renewal>,
+    },
+    /// The same, each with its generation.
+    RenewedIn {
+        released: bool,
+        swept: bool,
+        renewals: Vec<(Renewal, u32)>,
+    },
 }
 
 impl Serialize for PackCell {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let unreleased = if self.spent { Fate::Spent } else { Fate::Kept };
         let released = if self.swept { Fate::Swept } else { Fate::Released };
-        let fate = match self {
-            &Self { released, swept, ref renewals, .. } if !renewals.is_empty() => {
+        let fate = match *self {
+            Self { released, swept, ref renewals, .. }
+                if renewals.iter().any(|it| it.generation > 0) =>
+            {
+                let renewals = renewals.iter().map(|it| (it.clone(), it.generation)).collect();
+                Fate::RenewedIn { released, swept, renewals }
+            }
+            Self { released, swept, ref renewals, .. } if !renewals.is_empty() => {
                 Fate::Renewed { released, swept, renewals: renewals.clone() }
             }
             _ if self.released => released,
@@ -85,6 +101,10 @@ impl<'de> Deserialize<'de> for PackCell {
             Fate::Spent => Self { spent: true, ..cell },
             Fate::Swept => Self { released: true, swept: true, ..cell },
             Fate::Renewed { released, swept, renewals } => {
+                Self { released: released || swept, swept, renewals, ..cell }
+            }
+            Fate::RenewedIn { released, swept, renewals } => {
+                let renewals = renewals.into_iter().map(Renewal::in_generation).collect();
                 Self { released: released || swept, swept, renewals, ..cell }
             }
         })
@@ -139,6 +159,7 @@ impl Lattice for PackCell {
         self.top = first.into_iter().chain(second).collect();
         join_sorted(&mut self.arrivals, &other.arrivals, |a| a.node, |a, b| *a = *b.max(a));
         join_sorted(&mut self.renewals, &other.renewals, |it| it.id.start, Renewal::join);
+        self.forget_old_renewals();
         self.spent &= !self.released && self.renewals.is_empty();
         if self.swept {
             self.arrivals = SmallVec::new();

@@ -244,7 +244,12 @@ impl StorageMut<'_> {
         let id =
             PackId { start: Renewal::start_of(self.cx.start), seq: self.storage.repeats.renewals };
         self.storage.repeats.renewals += 1;
-        self.cx.ledger.add_to_pack(pack, PackCell::renew(id));
+        // Damage may have taken the clocks, and left the tokens.
+        let known = self.cx.ledger.pack(pack).into_iter().flat_map(|it| &it.renewals);
+        let earlier = known.filter(|it| it.id.start.node == self.cx.me && it.id.start != id.start);
+        let after_those = earlier.map(|it| it.generation.saturating_add(1));
+        let generation = after_those.fold(self.cx.clocks.generation(), u32::max);
+        self.cx.ledger.add_to_pack(pack, PackCell::renew(id, generation));
         self.cx.push_soon();
     }
 
@@ -253,8 +258,9 @@ impl StorageMut<'_> {
     pub(super) fn carry_renewals(&mut self, from: PackId, to: &Manifest) {
         let kin = to.raw().flat_map(|item| self.cx.book.packs_of(&item.name, from, item.born));
         let cells = BTreeSet::from_iter(kin).into_iter().filter_map(|it| self.cx.ledger.pack(it));
-        for id in Vec::from_iter(cells.flat_map(|it| it.standing_renewals()).map(|it| it.id)) {
-            self.cx.ledger.add_to_pack(to.id, PackCell::renew(id));
+        let renewals = cells.flat_map(|it| it.standing_renewals());
+        for fact in Vec::from_iter(renewals.map(|it| PackCell::renew(it.id, it.generation))) {
+            self.cx.ledger.add_to_pack(to.id, fact);
         }
     }
 

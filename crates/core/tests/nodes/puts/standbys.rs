@@ -123,3 +123,22 @@ fn a_second_repeat_outlives_the_releases_before_it() {
         assert!(super::is_kept_in_the_end(&mut bench));
     }
 }
+
+#[test]
+fn repeats_in_many_starts_leave_few_renewals_and_the_last_outlives_a_release_of_the_rest() {
+    for is_cached in [true, false] {
+        let mut bench = drained(is_cached);
+        let first = packs(&bench).pop_first().unwrap();
+        for round in 0..12 {
+            // The wall clock is set back at every start.
+            bench.restart_with_wall(ROVER, bench.hosts[ROVER].disk.clone(), 0);
+            if round == 11 {
+                release_on(&mut bench, 0);
+            }
+            put_again(&mut bench);
+            meet(&mut bench, &[0, 1, ROVER], HOUR);
+        }
+        assert!(bench.hosts[0].node.ledger().pack(first).unwrap().renewals.len() <= 4);
+        assert!(super::is_kept_in_the_end(&mut bench));
+    }
+}

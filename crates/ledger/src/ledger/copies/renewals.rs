@@ -12,6 +12,10 @@ use super::PackCell;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::runs::join_sorted;
 
+/// A renewal is forgotten once so many later starts of its node have renewed the pack, since a release that
+/// has heard of those came after it too. One would do, but for a start on an old disk with a slow clock.
+const LATER_STARTS: usize = 4;
+
 /// One start's last renewal of a pack.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Renewal {
@@ -20,6 +24,10 @@ pub struct Renewal {
     pub(super) is_ended: bool,
     /// The keepers that have read their copy since they heard of it, in order.
     confirmed_by: SmallVec<[NodeId; 2]>,
+    /// Orders the starts of its node, as a [beacon's](crate::ledger::clocks::Beacon) does. Up to disk format
+    /// 1.8 it was 0.
+    #[serde(skip)]
+    pub generation: u32,
 }
 
 impl Renewal {
@@ -28,21 +36,38 @@ impl Renewal {
         StartId { nonce: start.nonce.map(|byte| byte ^ 0x55), ..start }
     }
 
+    pub(super) fn in_generation((renewal, generation): (Self, u32)) -> Self {
+        Self { generation, ..renewal }
+    }
+
     pub(super) fn join(&mut self, other: &Self) {
+        let generation = self.generation.max(other.generation);
         if other.id > self.id {
             self.clone_from(other);
         } else if other.id == self.id {
             self.is_ended |= other.is_ended;
             join_sorted(&mut self.confirmed_by, &other.confirmed_by, |&node| node, |_, _| ());
         }
+        self.generation = generation;
     }
 }
 
 impl PackCell {
     /// The fact that renews a pack.
-    pub fn renew(id: PackId) -> Self {
-        let renewal = Renewal { id, is_ended: false, confirmed_by: SmallVec::new() };
+    pub fn renew(id: PackId, generation: u32) -> Self {
+        let renewal = Renewal { id, is_ended: false, confirmed_by: SmallVec::new(), generation };
         Self { renewals: [renewal].into(), ..Self::default() }
+    }
+
+    pub(super) fn forget_old_renewals(&mut self) {
+        if self.renewals.len() > LATER_STARTS {
+            let all =
+                Vec::from_iter(self.renewals.iter().map(|it| (it.id.start.node, it.generation)));
+            self.renewals.retain(|it| {
+                let is_later = |&&(node, its): &&_| node == it.id.start.node && its > it.generation;
+                all.iter().filter(is_later).count() < LATER_STARTS
+            });
+        }
     }
 
     /// The renewals that no mark has ended.
