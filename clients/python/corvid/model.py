@@ -478,7 +478,6 @@ class Unsaved(TypedDict):
     keepers: list[SoleKeeper]
     away: list[SoleKeeper]
     lost: list[SoleKeeper]
-    regional: bool
     teams: list[TeamPacks]
     third_copies: ThirdCopies | None
 

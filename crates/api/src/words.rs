@@ -46,9 +46,6 @@ pub fn loss(node: &str, packs: u32) -> String {
 pub const HOW_TO_BE_SURE: &str =
     "as root, or with `AmbientCapabilities=CAP_BPF CAP_PERFMON` as the shipped unit does";
 
-pub const REGIONAL_LOSSES: &str =
-    "This node may not know of packs that were lost in distant basins; ask a lander there.";
-
 /// `a`, `a and b`, `a, b and c`.
 pub fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();

@@ -142,8 +142,6 @@ pub struct Contact {
     pub after: [Arc<TokenSnapshot>; 2],
     /// The driver measured a stall of the host that excuses a late agreement.
     pub stalled: bool,
-    /// In this fleet, nodes take only the shards that concern their basins.
-    pub scoped: bool,
 }
 
 impl Contact {
@@ -157,16 +155,14 @@ impl Contact {
 
     /// Which of the two lacked something at the end, and what.
     ///
-    /// A node answers for every shard that it knows at the end. One that takes only its basin's
-    /// shards may first hear of one from a third node in the last second, so it answers for those
-    /// that it knew at the start.
+    /// A node answers for every shard that it knows at the end.
     pub fn gap(&self) -> Option<(usize, String)> {
         (0..2).find_map(|own| {
             let (after, theirs) = (&self.after[own], &self.before[1 - own]);
-            let lacked = theirs.shards.iter().find(|(key, theirs)| {
-                (!self.scoped || self.before[own].get(*key).is_some())
-                    && after.get(*key).is_some_and(|mine| is_behind(mine, theirs))
-            });
+            let lacked = theirs
+                .shards
+                .iter()
+                .find(|(key, theirs)| after.get(*key).is_some_and(|mine| is_behind(mine, theirs)));
             let gap = lacked
                 .and_then(|shard| after.lacks(&TokenSnapshot { shards: vec![shard.clone()] }));
             // A shard that it no longer has would otherwise pass as one that it never knew.
@@ -213,7 +209,6 @@ mod tests {
     use corvid_core::ids::PlanId;
     use corvid_core::ledger::Ledger;
     use corvid_core::ledger::task::TaskCell;
-    use corvid_formats::{Source, parse_fleet};
 
     use super::*;
 
@@ -225,27 +220,19 @@ mod tests {
     }
 
     /// Whether a rover is at fault that knew this many tokens at the start, and `knows` of 9 at the end.
-    fn is_at_fault(rovers: u32, knew: u32, knows: u32) -> bool {
-        let text = format!(
-            "name='f'\nmax_drift_ppm=1\n\
-             [[node]]\nname='r-{{1..{rovers}}}'\nrole='rover'\nstorage='1 GB'\nslots=1\n\
-             [[node]]\nname='l-{{1..9}}'\nrole='lander'\nstorage='1 GB'\nslots=1"
-        );
-        let fleet = parse_fleet(&Source::new("fleet.toml", &text)).unwrap();
+    fn is_at_fault(knew: u32, knows: u32) -> bool {
         let (before, after) = ([knowing(knew), knowing(9)], [knowing(knows), knowing(9)]);
-        let scoped = corvid_core::sync::is_scoped(&fleet, &Default::default());
-        Contact { peer: NodeId(1), before, after, stalled: false, scoped }.gap().is_some()
+        Contact { peer: NodeId(1), before, after, stalled: false }.gap().is_some()
     }
 
     #[test]
-    fn only_a_scoped_rover_is_excused_a_shard_that_it_did_not_know() {
-        assert!(is_at_fault(60, 0, 5) && is_at_fault(60, 1, 5) && is_at_fault(200, 1, 5));
-        assert!(!is_at_fault(200, 0, 5));
+    fn a_rover_answers_for_a_shard_that_it_did_not_know_at_first() {
+        assert!(is_at_fault(0, 5) && is_at_fault(1, 5));
     }
 
     #[test]
     fn no_rover_is_excused_a_shard_that_it_forgot() {
-        assert!(is_at_fault(60, 1, 0) && is_at_fault(200, 1, 0));
-        assert!(!is_at_fault(60, 0, 0) && !is_at_fault(200, 1, 9));
+        assert!(is_at_fault(1, 0));
+        assert!(!is_at_fault(0, 0) && !is_at_fault(1, 9));
     }
 }

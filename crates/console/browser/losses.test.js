@@ -267,23 +267,6 @@ browserTest("a task that waits behind another plan's failure is listed as stuck"
   await page.getByRole("row", { name: /^map stuck/ }).waitFor();
 });
 
-browserTest("a node of a large fleet says that its counts of packs are regional", async (rig) => {
-  const landers = rovers(3).replaceAll("rover", "lander");
-  const [home, other] = await rig.init(rovers(130) + landers, ["rover-1", "rover-2"]);
-  const [{ address }] = await Promise.all([home, other].map((it) => rig.node(it)));
-  rig.corvid("retire", "rover-130", "--node", home);
-  const page = await rig.open(address);
-  for (const [tab, title] of [
-    ["Plans", "All plans"],
-    ["Fleet", "Longest silent first"],
-    ["Only one copy", "Across the fleet"],
-  ]) {
-    await follow(page, tab);
-    await page.getByText(title).first().waitFor({ state: "attached" });
-    await sees(page, "in distant basins; ask a lander there");
-  }
-});
-
 browserTest("a faulty node is named on the first page and in the fleet", async (rig) => {
   const [folder, nodes] = await fleet(rig, 3, 2);
   shell(rig, folder).corvid("distrust", "rover-2");

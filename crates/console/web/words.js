@@ -38,10 +38,6 @@ export const RETRIABLE = ["failing", "disputed", "failed", "cancelled"];
 /** The waiting tasks that the console tells apart from the rest. */
 export const STUCK = "waits behind a failed or cancelled task, or for lost data";
 
-/** What the counts of lost and unsaved packs leave out in a large fleet. */
-export const REGIONAL =
-  "This node may not know of packs that are unsaved or lost in distant basins; ask a lander there.";
-
 /** Why the audit found a task late: a title, and what it means. */
 export const CAUSES = {
   cancelled: ["Cancelled", "The scenario cancels it."],

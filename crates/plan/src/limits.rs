@@ -1,5 +1,6 @@
 //! The sizes at which a node cuts its work and its messages into parts.
 
+use crate::fleet::{Fleet, Role};
 use crate::time::{Millis, SOL};
 
 /// No promise rests on these. A real node always has [`SizeLimits::REAL`], and the swarm shrinks
@@ -51,6 +52,13 @@ impl SizeLimits {
         filed_after: 2 * SOL,
         repeats_ahead: 7 * SOL,
     };
+
+    /// Whether the fleet counts as several basins. That needs landers in each.
+    pub fn has_basins(&self, fleet: &Fleet) -> bool {
+        let stations = fleet.nodes.iter().filter(|node| node.role != Role::Rover).count();
+        let nodes = fleet.nodes.len();
+        nodes > self.basin_nodes && stations * self.basin_nodes / 2 >= nodes
+    }
 }
 
 impl Default for SizeLimits {

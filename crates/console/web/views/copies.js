@@ -14,14 +14,14 @@ import {
   peer,
   table,
 } from "../parts.js";
-import { REGIONAL, count, digits, size } from "../words.js";
+import { count, digits, size } from "../words.js";
 
 export async function copiesView(source, { prefix, after }) {
   const [unsaved, page] = await Promise.all([
     source.view("unsaved"),
     source.live && fullPage(source, "datasets", { unsaved: true, prefix, after }),
   ]);
-  const { keepers, away, lost, datasets, bytes, regional, teams = [], third_copies } = unsaved;
+  const { keepers, away, lost, datasets, bytes, teams = [], third_copies } = unsaved;
   const byKeeper = (rows) => [
     ["Node", ({ keeper }) => peer(keeper)],
     [">Packs", ({ packs }) => digits(packs)],
@@ -40,7 +40,6 @@ export async function copiesView(source, { prefix, after }) {
       "Only one copy",
       "Data that is not yet saved: it would be lost with its node. Datasets travel in packs.",
     ),
-    regional && h("p.warning", REGIONAL),
     lost.length > 0 &&
       card(
         "Lost",

@@ -14,7 +14,7 @@ import {
   pager,
   table,
 } from "../parts.js";
-import { REGIONAL, count, digits, heard, size, span, sum } from "../words.js";
+import { count, digits, heard, size, span, sum } from "../words.js";
 
 const SORTS = {
   "": ["Fleet order", () => 0],
@@ -33,7 +33,6 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
   const [nodes, timeline, plans] = await Promise.all(
     ["nodes", "timeline", "plans"].map((name) => source.view(name)),
   );
-  const isRegional = nodes.some((it) => it.retired) && (await source.view("unsaved")).regional;
   const holdings = Map.groupBy(
     plans.flatMap(({ holders }) => holders),
     ({ holder }) => holder.node,
@@ -100,7 +99,6 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
         ? "Word from a node can be direct or carried. Queues and disks are as old as the column Reported says."
         : "Each node when the run ended, and its contacts while it was running.",
     ),
-    isRegional && h("p.note", REGIONAL),
     ...nodes.map(({ trust }) => trust && h(trust.faulty ? "p.warning" : "p.note", trust.text)),
     card(
       count(chosen.length, "node"),

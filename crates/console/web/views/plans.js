@@ -17,7 +17,6 @@ import {
 } from "../parts.js";
 import { href } from "../route.js";
 import {
-  REGIONAL,
   RETRIABLE,
   count,
   digits,
@@ -67,7 +66,6 @@ export async function plansView(source, { after }) {
         : "As they stood when the run ended.",
     ),
     h("div.tiles", attention(source, plans, nodes, unsaved), flagsTile(source, plans, flags)),
-    unsaved.regional && h("p.note", REGIONAL),
     first && card(named(first.name), outlook(first), progressOf(source, first, history)),
     card(
       "All plans",

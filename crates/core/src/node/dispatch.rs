@@ -84,14 +84,12 @@ impl Node {
                 self.names_mut().note_arrival(name, place);
                 self.names_mut().note_found(place);
                 self.names_mut().review_booked_rivals(place);
-                self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
                 self.work_mut().note_arrival(place);
             }
             Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
             Signal::Displaced(manifest) => self.names_mut().note_displaced(&manifest),
             Signal::PlanAdopted(plan) => {
-                self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);
                 self.names_mut().review_outputs(plan);
                 self.names_mut().review_booked_outputs(plan);
@@ -99,7 +97,6 @@ impl Node {
                 self.storage_mut().await_results_of(plan);
             }
             Signal::OutputFound(name) => {
-                self.plans_mut().follow_rivals(name);
                 self.names_mut().review_raw_copies(name);
                 self.acceptance_mut().file_copies(name);
             }
@@ -135,7 +132,6 @@ impl Node {
                 self.plans_mut().follow_orders(standing, 0..=u32::MAX)
             }
             ShardKey::Tasks(batch) => {
-                self.plans_mut().follow_suppliers(batch.plan);
                 self.tasks_changed(batch.plan, range.clone());
             }
             ShardKey::Packs(series) => self.storage_mut().packs_changed(series, range.clone()),

@@ -4,9 +4,7 @@ use super::Node;
 use super::storage::Source;
 use crate::ids::{NodeId, StartId};
 use crate::io::mail::{Letter, MailEvent};
-use crate::ledger::TokenSnapshot;
 use crate::planted::Bug;
-use crate::sync::{Scope, SyncMessage};
 use crate::time::SECOND;
 use crate::wire::{Bulletin, Message};
 
@@ -59,19 +57,13 @@ impl Node {
                 self.review_absences();
             }
         }
-        let mut may_sign = true;
         for bytes in self.transport_mut().read_leaves(writer, std::mem::take(&mut letter.leaves)) {
             let Ok(message) = Message::decode(&bytes.0) else {
                 return self.transport_mut().spoil_reading(writer);
             };
             match message {
-                // Or a sweep could go back to its keeper without what that node has come to take.
-                Message::Sync(SyncMessage::Widen(scope)) => {
-                    may_sign = self.transport_mut().hear_scope(writer, Some(scope));
-                }
-                Message::Sync(SyncMessage::Sweeps(_)) if !may_sign => {}
                 Message::Sync(message) => {
-                    let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, from, message);
+                    let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, message);
                     self.transport_mut().enclose(from, answers.into_iter().map(Message::Sync));
                 }
                 message => self.read_consignment(writer, message),
@@ -118,20 +110,6 @@ impl Node {
         self.storage_mut().clear_spool();
         self.transport_mut().save_resume_points_in_time();
         self.transport_mut().post_letters();
-    }
-
-    /// What a correspondent is sent. `None` is everything.
-    pub fn scope_of(&self, reader: NodeId) -> Option<Box<Scope>> {
-        self.neighbours.scope_of(&self.cx, reader)
-    }
-
-    /// The tokens that a correspondent has said that it takes. In a fleet of one basin, those are all.
-    pub fn tokens_for(&self, reader: NodeId) -> TokenSnapshot {
-        let mut tokens = self.tokens();
-        if let Some(scope) = self.scope_of(reader) {
-            tokens.shards.retain(|&(key, _)| scope.names(key));
-        }
-        tokens
     }
 
     /// The number of the last delta of its state that this start has cut for that node.

@@ -145,10 +145,10 @@ impl Node {
             false
         });
         let (cabinet, fleet) = (self.cx.ledger.cabinet().clone(), self.cx.fleet.clone());
-        let is_scoped = self.cx.sync.is_scoped();
+        let has_basins = self.cx.has_basins();
         let mut acceptance = std::mem::take(&mut self.acceptance);
         let left = (self.plans_mut()).load_volumes(volumes, |plan, header| {
-            acceptance.note_filed(plan, header, &fleet, is_scoped)
+            acceptance.note_filed(plan, header, &fleet, has_basins)
         });
         self.acceptance = acceptance;
         let cards = left.iter().flat_map(|(&number, it)| cabinet.current_cards(number, it));

@@ -134,16 +134,11 @@ impl Node {
     }
 
     fn receive_sync(&mut self, from: NodeId, message: SyncMessage) {
-        let states_scope =
-            matches!(message, SyncMessage::Open { scope: Some(_), .. } | SyncMessage::Widen(_));
         if self.transport_mut().hear_sync(from, message) {
             self.settle();
             self.acceptance_mut().review_all_panels();
             self.storage_mut().vouch_to(from);
             self.transport_mut().send_load(from);
-        }
-        if states_scope {
-            self.transport_mut().send_clocks(from);
         }
     }
 

@@ -1,8 +1,10 @@
-//! A chain of nodes in a fleet so large that each takes only the state that concerns it.
+//! A chain of nodes in a fleet so large that it has basins.
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Event, Order, Sealing};
+use corvid_core::ledger::shard::Rank;
 use corvid_core::plan::BlockDef;
+use corvid_core::record::Record;
 
 use crate::bench::Bench;
 use crate::known_issues::isolate;
@@ -33,36 +35,38 @@ fn a_pin_passes_every_relay_that_a_release_passes() {
 }
 
 #[test]
-fn a_retry_passes_relays_that_did_not_follow_its_plan() {
+fn a_cancel_and_a_retry_pass_relays_that_have_no_part_in_their_plan() {
     let mut bench = chain(&[2, 3, 0, 1, 4, 5]);
     let plan = bench.submit(5, &plan(4..6, vec![on_the_last(block("t", 1, &["never"], false))]));
     let task = TaskId { plan, index: 0 };
     let mut give = |order| {
         bench.command(5, Command::Order { plan, tasks: vec![task.alone()], order }).unwrap();
         bench.run_until(|_| false);
-        bench.hosts[2].node.ledger().task(task).map(|cell| cell.is_retried())
+        bench.hosts[2].node.ledger().task(task).map(|it| (it.cancelled(), it.is_retried()))
     };
-    assert_eq!(give(Order::Cancel), None);
-    assert_eq!(give(Order::Retry), Some(true));
+    assert_eq!(give(Order::Cancel), Some((true, false)));
+    assert_eq!(give(Order::Retry), Some((false, true)));
 }
 
 #[test]
 fn a_gather_that_loses_its_last_input_before_its_token_comes_is_skipped() {
-    let mut bench = chain(&[0, 1, 2, 5]);
+    let mut bench = chain(&[0, 1, 2]);
     let sum = BlockDef { gather: true, ..block("sum", 1, &["raw/{0..9}"], false) };
     let plan = bench.submit(0, &plan(0..2, vec![on_the_last(sum)]));
-    for pair in [0, 1, 2, 5].windows(2) {
-        while bench.deliver(pair[0], pair[1]) {}
-    }
+    while bench.deliver(0, 1) {}
+    // The home does not hear of the seal, and a cut has left the holder with the definition alone.
+    bench.cut(0, 1);
+    let mut disk = bench.hosts[0].disk.clone();
+    disk.retain(|_, it| matches!(it, Record::Shard(key, _) if key.rank() == Rank::Definition));
+    bench.restart(5, disk);
+    bench.link(5, 3);
+    while bench.deliver(5, 3) | bench.deliver(3, 5) {}
     let view = bench.hosts[5].node.inspect(bench.now);
     let task = TaskId { plan, index: 0 };
     assert!(view.plan(plan).is_some() && bench.hosts[5].node.ledger().task(task).is_none());
     let seal = Sealing { prefix: "raw/".into(), empty: true, partial: false };
     bench.command(5, Command::Seal(seal)).unwrap();
-    // The home does not hear of the seal.
-    while bench.deliver(1, 0) {}
-    while bench.deliver(0, 1) {}
-    bench.cut(0, 1);
+    bench.link(2, 5);
     bench.run_until(|_| false);
     assert!(bench.runs.is_empty(), "it has run on nothing");
     assert!(bench.hosts[5].node.ledger().task(task).unwrap().skipped());

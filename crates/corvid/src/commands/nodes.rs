@@ -31,11 +31,6 @@ pub fn run(args: Args) -> Outcome {
             return output.view(&client.contacts().await?, |text, all| list_contacts(text, all));
         }
         let view = client.nodes(&ViewQuery { stale: args.freshness.stale }).await?;
-        if view.answer.iter().any(|node| node.retired)
-            && client.unsaved(&ViewQuery { stale: true }).await?.answer.regional
-        {
-            output.note(words::REGIONAL_LOSSES);
-        }
         let kinds = client.kinds(&ViewQuery { stale: true }).await?.answer;
         output.view(&view, |text, nodes| {
             list_nodes(text, nodes, &view.as_of.node);

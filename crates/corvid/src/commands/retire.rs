@@ -38,9 +38,6 @@ pub fn run(args: Args) -> Outcome {
                 for lost in view.answer.lost {
                     output.note(words::loss(&lost.keeper.node, lost.packs));
                 }
-                if view.answer.regional {
-                    output.note(words::REGIONAL_LOSSES);
-                }
             }
             Err(_) => output.note("See `corvid nodes` for what was lost with it."),
         }

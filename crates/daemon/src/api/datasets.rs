@@ -126,15 +126,14 @@ pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> 
             keepers.sort_by_key(|keeper| Reverse(keeper.packs));
             keepers
         };
-        let Shortfalls { sole, away, lost, is_regional: regional } = node.shortfalls();
+        let Shortfalls { sole, away, lost } = node.shortfalls();
         let [keepers, mut away, lost] = [sole, away, lost].map(most_first);
         away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
         let team = |(team, packs): (&str, _)| TeamPacks { team: team.into(), packs };
         let mut teams = Vec::from_iter(node.packs_within_teams().into_iter().map(team));
         teams.sort_by_key(|it| Reverse(it.packs));
         let third_copies = node.fleet().third_copies.then(|| third_copies(node));
-        let counts =
-            Unsaved { keepers, away, lost, regional, teams, third_copies, ..Unsaved::default() };
+        let counts = Unsaved { keepers, away, lost, teams, third_copies, ..Unsaved::default() };
         Ok((node.catalog(), counts))
     };
     let count = |(catalog, unsaved): (Catalog, _), _: &_| {

@@ -59,7 +59,7 @@ pub fn supplied_plan(node: &Inspector, key: &str) -> Result<(PlanState, Arc<Plan
 
 /// The plan with this id, or else the one plan with this name.
 pub fn find_plan(node: &Inspector, key: &str) -> Result<PlanState> {
-    let state = |id| node.plan_state(id).inspect(|_| node.ask_about(id));
+    let state = |id| node.plan_state(id);
     if let Some(state) = PlanId::parse(key).map(|id| node.as_remade(id)).and_then(state) {
         return Ok(state);
     }

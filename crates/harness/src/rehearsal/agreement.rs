@@ -147,8 +147,7 @@ async fn check(stage: Arc<Stage>, window: Window) -> Result<()> {
     };
     block_in_place(|| {
         let (before, after) = (decode(before)?, decode(after)?);
-        let scoped = corvid_core::sync::is_scoped(&stage.scenario.fleet, &Default::default());
-        let contact = evidence::Contact { peer, before, after, stalled: false, scoped };
+        let contact = evidence::Contact { peer, before, after, stalled: false };
         if contact.gap().is_some() {
             stage.note(Note::Disagreement(Disagreement { node, during, starved, contact }.into()));
         } else {

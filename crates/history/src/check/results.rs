@@ -9,9 +9,6 @@ use super::{History, Verdict};
 use crate::record::*;
 use crate::work::{Kind, raw_bytes};
 
-/// In a larger fleet, a node follows only some of the plans.
-const MOST_THAT_FOLLOW_ALL: usize = 128;
-
 /// Over all nodes and all time, a task has one accepted hash.
 pub fn accepted(history: &History, verdict: &mut Verdict) {
     let mut first = BTreeMap::new();
@@ -26,7 +23,6 @@ pub fn accepted(history: &History, verdict: &mut Verdict) {
 /// A node that called a task accepted never calls it anything else, unless its disk is old and it
 /// says so, or has yet to relearn it. Nor does it stop listing the task, unless it has lost its disk.
 pub fn never_taken_back(history: &History, verdict: &mut Verdict) {
-    let follows_all = history.ids().len() <= MOST_THAT_FOLLOW_ALL;
     for (name, nodes) in &history.tokens {
         for (&node, series) in nodes {
             let is_accepted = |token: &Token| token.state == TaskState::Accepted;
@@ -43,7 +39,7 @@ pub fn never_taken_back(history: &History, verdict: &mut Verdict) {
             let unlisted = next_polls.filter(|&poll| row_of(series, poll).is_none());
             let forgotten = unlisted
                 .filter_map(|poll| history.polls[node].get(poll))
-                .find(|(call, _)| follows_all && !history.lost_data(node, said.sent, call.got));
+                .find(|(call, _)| !history.lost_data(node, said.sent, call.got));
             let undone = undone.or(forgotten);
             verdict.case(undone.is_none(), || {
                 let [from, to] =

@@ -19,7 +19,7 @@ use super::posts::{Post, Posts};
 use super::rolls::{Audience, Forgotten, FoundPages, LostPages, Roll, Stems};
 use super::runs::{Runs, Shared};
 use super::saved::SavedPacks;
-use super::shard::{BatchId, CELL_BYTES, Content, RUN_BYTES, Rank, Reach, SMALL_BYTES, SeriesId};
+use super::shard::{BatchId, CELL_BYTES, Content, RUN_BYTES, Rank, SMALL_BYTES, SeriesId};
 use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
@@ -34,11 +34,11 @@ use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
 use crate::plan::StandingId;
 
 /// A row is `Variant(value: Type), most bytes, [keys];`, and each of its keys is
-/// `Variant(fields) if the value fits => reach, rank`.
+/// `Variant(fields) if the value fits => rank`.
 macro_rules! shard_kinds {
     ($($kind:ident($value:ident: $content:ty), $bytes:expr, [$(
         $(#[$doc:meta])*
-        $key:ident $(($($field:ident: $part:ty),+))? $(if $fits:expr)? => $reach:expr, $rank:expr
+        $key:ident $(($($field:ident: $part:ty),+))? $(if $fits:expr)? => $rank:expr
     ),+ $(,)?];)+) => {
         /// Within a [`Rank`], a contact sends shards in this order: token state before definitions.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,12 +54,6 @@ macro_rules! shard_kinds {
 
         #[allow(unused_variables)]
         impl ShardKey {
-            pub fn reach(self) -> Reach {
-                match self {
-                    $($(Self::$key $(($($field),+))? => $reach,)+)+
-                }
-            }
-
             pub fn rank(self) -> Rank {
                 match self {
                     $($(Self::$key $(($($field),+))? => $rank,)+)+
@@ -132,142 +126,141 @@ macro_rules! shard_kinds {
 // The place of a row, and of a key, is its tag on disk and on the wire. New ones go at the end.
 shard_kinds! {
     Header(header: Shared<Header>), SMALL_BYTES, [
-        Header(plan: PlanId) if !header.homes.is_empty() => Reach::All, Rank::Definition,
+        Header(plan: PlanId) if !header.homes.is_empty() => Rank::Definition,
     ];
     Tasks(runs: Arc<Runs<TaskCell>>), runs.len() * (RUN_BYTES + CELL_BYTES), [
         Tasks(batch: BatchId) if is_inside(runs.span(), batch.tasks())
-            => Reach::Followers(batch.plan), Rank::Ordinary,
+            => Rank::Ordinary,
     ];
     Packs(runs: Arc<Runs<PackCell>>), runs.len() * (RUN_BYTES + CELL_BYTES), [
         Packs(series: SeriesId) if is_inside(runs.span(), series.packs())
-            => Reach::Around(series.start.node), Rank::Ordinary,
+            => Rank::Ordinary,
     ];
     Wants(wants: Shared<Wants>), SMALL_BYTES, [
-        Wants(node: NodeId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Wants(node: NodeId) => Rank::Ordinary,
     ];
     Profile(profile: Shared<Latest<Profile>>), SMALL_BYTES, [
-        Profile(node: NodeId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Profile(node: NodeId) => Rank::Ordinary,
     ];
     Retired(retired: Shared<Retired>), SMALL_BYTES, [
-        Retired => Reach::All, Rank::Ordinary,
+        Retired => Rank::Ordinary,
     ];
     ExactRelease(release: Shared<ExactRelease>), SMALL_BYTES + release.most_bytes(), [
-        Release(id: ReleaseId) => Reach::All, Rank::Last,
+        Release(id: ReleaseId) => Rank::Last,
     ];
     Seal(seal: Shared<Seal>), SMALL_BYTES + seal.packed_bytes(), [
         /// By its prefix.
-        Seal(prefix: NameKey) => Reach::All, Rank::Ordinary,
+        Seal(prefix: NameKey) => Rank::Ordinary,
         /// By its digest: the names that a seal left out, and the one that replaced it lists.
-        Omitted(digest: [u8; 8]) => Reach::All, Rank::Ordinary,
+        Omitted(digest: [u8; 8]) => Rank::Ordinary,
     ];
     Part(part: Shared<Part>), SMALL_BYTES, [
         /// A numbered [`Part`] of a forecast.
-        Forecast(edition: Edition, number: u32) => Reach::All, Rank::Ordinary,
+        Forecast(edition: Edition, number: u32) => Rank::Ordinary,
         /// A numbered [`Part`] of an operator's file.
-        File(file: FileId, number: u32) => Reach::All, Rank::Ordinary,
+        File(file: FileId, number: u32) => Rank::Ordinary,
         /// A numbered [`Part`] of a plan.
-        Part(definition: Definition, number: u32) => Reach::All, Rank::Definition,
+        Part(definition: Definition, number: u32) => Rank::Definition,
     ];
     Forgotten(forgotten: Shared<Forgotten>), SMALL_BYTES, [
-        Forgotten(series: SeriesId) => Reach::All, Rank::Ordinary,
+        Forgotten(series: SeriesId) => Rank::Ordinary,
     ];
     Stems(stems: Shared<Stems>), stems.0.iter().map(|stem| stem.len() + 1).sum(), [
         /// By the node on which the data was put.
-        Stems(maker: NodeId) => Reach::Carriers, Rank::Ordinary,
+        Stems(maker: NodeId) => Rank::Ordinary,
     ];
     Roll(roll: Shared<Roll>), roll.names().map(|name| name.len() + CELL_BYTES).sum(), [
         Roll(pack: PackId, audience: Audience)
-            => if audience == Audience::Keepers { Reach::Carriers } else { Reach::All },
-            Rank::Ordinary,
+            => Rank::Ordinary,
     ];
     Takeovers(takeovers: Shared<Takeovers>), SMALL_BYTES, [
-        Takeovers(plan: PlanId) => Reach::All, Rank::Ordinary,
+        Takeovers(plan: PlanId) => Rank::Ordinary,
     ];
     Terms(terms: Shared<Terms>), SMALL_BYTES + terms.most_bytes(), [
-        Terms(panel: PanelId) => Reach::Carriers, Rank::Last,
+        Terms(panel: PanelId) => Rank::Last,
     ];
     Answer(answer: Shared<Answer>), SMALL_BYTES + answer.most_bytes(), [
         /// By the node that gave it.
-        Answer(panel: PanelId, by: NodeId) if answer.by.node == by => Reach::Carriers, Rank::Last,
+        Answer(panel: PanelId, by: NodeId) if answer.by.node == by => Rank::Last,
     ];
     Troubles(troubles: Shared<Troubles>), SMALL_BYTES, [
-        Troubles(node: NodeId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Troubles(node: NodeId) => Rank::Ordinary,
     ];
     Estimates(estimates: Shared<Estimates>), SMALL_BYTES, [
-        Estimates => Reach::All, Rank::Ordinary,
+        Estimates => Rank::Ordinary,
     ];
     Late(late: Shared<Late>), SMALL_BYTES, [
-        Late(plan: PlanId) => Reach::All, Rank::Ordinary,
+        Late(plan: PlanId) => Rank::Ordinary,
     ];
     StandingOrders(orders: Shared<StandingOrders>), SMALL_BYTES + orders.range_count() * CELL_BYTES, [
-        StandingOrders(standing: StandingId) => Reach::All, Rank::Ordinary,
+        StandingOrders(standing: StandingId) => Rank::Ordinary,
     ];
     Throttles(throttles: Shared<Throttles>), SMALL_BYTES + throttles.0.len() * CELL_BYTES, [
         /// By the node whose slots they lower.
-        Throttles(node: NodeId) => Reach::All, Rank::Ordinary,
+        Throttles(node: NodeId) => Rank::Ordinary,
     ];
     PinPage(page: Shared<PinPage>), page.most_bytes(), [
         /// By the node that is to keep the datasets.
-        PinPage(node: NodeId, id: PageId) => Reach::All, Rank::Bulky,
+        PinPage(node: NodeId, id: PageId) => Rank::Bulky,
     ];
     Twins(twins: Shared<Twins>), SMALL_BYTES + twins.0.len() * CELL_BYTES, [
         /// With the plan that their results are compared with.
-        Twins(batch: BatchId, other: PlanId) => Reach::All, Rank::Ordinary,
+        Twins(batch: BatchId, other: PlanId) => Rank::Ordinary,
     ];
     Posts(posts: Shared<Posts>), SMALL_BYTES + posts.0.len() * size_of::<(u32, Post)>(), [
-        Posts(batch: BatchId) => Reach::All, Rank::Ordinary,
+        Posts(batch: BatchId) => Rank::Ordinary,
     ];
     Destroyed(destroyed: Shared<Retired>), SMALL_BYTES, [
         /// The retired nodes whose disks an operator has declared to be gone.
-        Destroyed => Reach::All, Rank::Ordinary,
+        Destroyed => Rank::Ordinary,
     ];
     Handover(handover: Shared<Handover>), SMALL_BYTES + handover.most_bytes(), [
-        Handover => Reach::All, Rank::Ordinary,
+        Handover => Rank::Ordinary,
     ];
     Unmet(unmet: Shared<Latest<Unmet>>), SMALL_BYTES, [
-        Unmet(node: NodeId, page: PageId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Unmet(node: NodeId, page: PageId) => Rank::Ordinary,
     ];
     LastHold(last: Shared<Latest<()>>), CELL_BYTES, [
         /// The number of the last pin or retry that was given on this node.
-        HoldsAnnounced(by: NodeId) => Reach::All, Rank::First,
+        HoldsAnnounced(by: NodeId) => Rank::First,
         /// The same, where all of them have arrived.
-        HoldsTold(by: NodeId) => Reach::All, Rank::Last,
+        HoldsTold(by: NodeId) => Rank::Last,
     ];
     LostPages(lost: Shared<LostPages>), SMALL_BYTES + lost.value.len() * size_of::<PackId>(), [
-        LostPages(asker: NodeId) => Reach::CarriersAndAround(asker), Rank::Bulky,
+        LostPages(asker: NodeId) => Rank::Bulky,
     ];
     FoundPages(found: Shared<FoundPages>), found.value.iter().map(|it| it.1.most_bytes()).sum(), [
-        FoundPages(asker: NodeId) => Reach::CarriersAndAround(asker), Rank::Bulky,
+        FoundPages(asker: NodeId) => Rank::Bulky,
     ];
     Sought(sought: Shared<Sought>), sought.0.keys().map(|name| name.len() + CELL_BYTES).sum(), [
         /// By the node that lost the pack.
-        Sought(pack: PackId, by: NodeId) => Reach::All, Rank::Ordinary,
+        Sought(pack: PackId, by: NodeId) => Rank::Ordinary,
     ];
     Ranked(list: Shared<Wants>), SMALL_BYTES + list.value.len() * size_of::<NameKey>(), [
         /// The names that a node asks for at one priority.
-        Ranked(node: NodeId, priority: u8) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Ranked(node: NodeId, priority: u8) => Rank::Ordinary,
     ];
     Deeds(deeds: Shared<Deeds>), CELL_BYTES + deeds.most_bytes(), [
         /// By a plan, or by the id of a standing plan.
-        Deeds(plan: PlanId) if deeds.is_within_limits() => Reach::All, Rank::Ordinary,
+        Deeds(plan: PlanId) if deeds.is_within_limits() => Rank::Ordinary,
     ];
     Saved(saved: Shared<SavedPacks>), CELL_BYTES + saved.seqs().count() * RUN_BYTES, [
         /// By the start that made the packs.
-        Saved(start: StartId) => Reach::Carriers, Rank::Ordinary,
+        Saved(start: StartId) => Rank::Ordinary,
     ];
     OldChecks(card: Shared<Latest<OldCard>>), SMALL_BYTES, [
         /// Disk format 1.8 wrote this and the next, and only its migration reads them.
-        OldChecks(node: NodeId) if false => Reach::All, Rank::Ordinary,
+        OldChecks(node: NodeId) if false => Rank::Ordinary,
     ];
     OldTrust(trust: Shared<OldTrust>), SMALL_BYTES, [
-        OldTrust(node: NodeId) if false => Reach::All, Rank::Ordinary,
+        OldTrust(node: NodeId) if false => Rank::Ordinary,
     ];
     Checks(card: Shared<Latest<Card>>), SMALL_BYTES + card.value.most_bytes(), [
         /// By the node that made them.
-        Checks(node: NodeId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+        Checks(node: NodeId) => Rank::Ordinary,
     ];
     Trust(trust: Shared<Trust>), SMALL_BYTES, [
-        Trust(node: NodeId) => Reach::All, Rank::Ordinary,
+        Trust(node: NodeId) => Rank::Ordinary,
     ];
 }
 

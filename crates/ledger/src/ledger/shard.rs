@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::runs::{Lattice, Runs, Shared};
-use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
+use crate::ids::{PackId, PlanId, StartId, TaskId};
 
 pub const BATCH_TASKS: u32 = 2048;
 pub const SERIES_PACKS: u32 = 128;
@@ -61,21 +61,6 @@ impl SeriesId {
 fn nth(number: u32, length: u32) -> Range<u32> {
     let start = number.saturating_mul(length);
     start..start.saturating_add(length)
-}
-
-/// Which nodes of a large fleet take a shard, whatever it holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
-    /// As any order must, since any node may give it.
-    All,
-    /// Those that follow the plan.
-    Followers(PlanId),
-    /// Those that have this node around them.
-    Around(NodeId),
-    /// Landers and archives.
-    Carriers,
-    /// Carriers need these to find any dataset, and a way to any node.
-    CarriersAndAround(NodeId),
 }
 
 /// When a contact sends a shard, since it may be cut between any two parcels.

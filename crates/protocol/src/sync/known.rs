@@ -7,9 +7,7 @@
 //! finished one began. It then shows all that the higher would send in vain.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use super::scope::Scope;
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
 
@@ -17,41 +15,18 @@ use crate::limits::SizeLimits;
 /// has left. Pins and releases, which can be large, are listed first.
 const MOST_RELISTED: usize = 2 * SizeLimits::REAL.message_keys;
 
-/// What a peer had when some session began. By default, nothing.
-#[derive(Clone, Debug, Default)]
-pub struct Had {
-    pub version: u64,
-    /// It had only the shards that this names.
-    pub scope: Option<Arc<Scope>>,
-}
-
-impl Had {
-    /// The shards that changed since, and those that its scope did not name then. They are sorted,
-    /// each with its digest.
-    pub fn changed(&self, ledger: &Ledger, scope: &Option<Box<Scope>>) -> Vec<(ShardKey, u64)> {
-        let Some((scope, before)) = scope.as_ref().zip(self.scope.as_ref()) else {
-            return ledger.changed_among(self.version, |key, shard| covers(scope, key, shard));
-        };
-        let mut shards = ledger.changed_among(self.version, |key, _| before.names(key));
-        shards.extend(
-            ledger.changed_among(0, |key, shard| !before.names(key) && scope.covers(key, shard)),
-        );
-        shards.sort_unstable();
-        shards
-    }
-}
-
 /// What the peer need not be sent in this session.
 #[derive(Debug, Default)]
 pub struct Known {
-    pub had: Had,
+    /// The version up to which it had this ledger when the session began.
+    pub had: u64,
     /// Folded shards that are listed again. A peer that differs in one may hold back its own
     /// changes until it is sent it, so they count as unknown.
     folded: BTreeSet<ShardKey>,
 }
 
 impl Known {
-    pub fn new(had: Had) -> Self {
+    pub fn new(had: u64) -> Self {
         Self { had, folded: BTreeSet::new() }
     }
 
@@ -74,8 +49,7 @@ impl Known {
 
     /// The version up to which the peer had all of this shard.
     pub fn version_of(&self, key: ShardKey) -> u64 {
-        let is_named = self.had.scope.as_ref().is_none_or(|scope| scope.names(key));
-        if is_named && !self.folded.contains(&key) { self.had.version } else { 0 }
+        if self.folded.contains(&key) { 0 } else { self.had }
     }
 
     /// The parts of these shards that the peer may lack.
@@ -83,8 +57,4 @@ impl Known {
         let news = |&key: &ShardKey| Some((key, ledger.shard_since(key, self.version_of(key))?));
         keys.iter().filter_map(news).collect()
     }
-}
-
-pub fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
-    scope.as_ref().is_none_or(|scope| scope.covers(key, shard))
 }

@@ -9,9 +9,7 @@
 //!
 //! A line is dropped only if the other side has it too, so no fact is kept from either side.
 
-use super::known::Had;
 use super::listing::{ShortDigest, shorten};
-use super::scope::Scope;
 use crate::ledger::cabinet::Stubs;
 use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
@@ -42,20 +40,20 @@ pub struct Narrowing {
 }
 
 impl Narrowing {
-    /// What a peer with this scope may lack.
-    pub fn since(had: &Had, ledger: &Ledger, scope: &Option<Box<Scope>>) -> Self {
-        let is_whole = had.version == 0;
-        let (lines, stubs) = match is_whole && scope.is_none() {
+    /// What a peer that had this version may lack.
+    pub fn since(had: u64, ledger: &Ledger) -> Self {
+        let is_whole = had == 0;
+        let (lines, stubs) = match is_whole {
             true => (ledger.changed_in_memory(0, |_, _| true), ledger.cabinet().stubs()),
-            false => (had.changed(ledger, scope), Stubs::default()),
+            false => (ledger.changed_since(had), Stubs::default()),
         };
         Self { lines, stubs, is_whole, ..Self::default() }
     }
 
-    pub fn go_back_to(&mut self, had: &Had, ledger: &Ledger, scope: &Option<Box<Scope>>) {
-        self.earlier = had.changed(ledger, scope);
+    pub fn go_back_to(&mut self, had: u64, ledger: &Ledger) {
+        self.earlier = ledger.changed_since(had);
         self.earlier.retain(|line| self.lines.binary_search(line).is_err());
-        self.is_whole = had.version == 0;
+        self.is_whole = had == 0;
     }
 
     pub fn len(&self) -> usize {
@@ -69,11 +67,11 @@ impl Narrowing {
     }
 
     /// Call before each round.
-    pub fn prepare(&mut self, ledger: &Ledger, scope: &Option<Box<Scope>>) -> &mut Self {
+    pub fn prepare(&mut self, ledger: &Ledger) -> &mut Self {
         if self.round == 0 {
             self.compared = match self.is_whole {
                 true => self.sums(),
-                false => Self::since(&Had::default(), ledger, scope).sums(),
+                false => Self::since(0, ledger).sums(),
             };
             self.slices = self.compared.len() / LINES_A_SLICE;
         }

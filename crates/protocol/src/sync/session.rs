@@ -3,13 +3,11 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::iter::repeat;
-use std::sync::Arc;
 
-use super::known::{Had, Known, covers};
+use super::known::Known;
 use super::listing::{Choice, Listing, send_summary, summarise};
 use super::narrowing::Narrowing;
 use super::parts::{self, Pulls};
-use super::scope::Scope;
 use super::sweeps::SweepSet;
 use super::withheld::Withheld;
 use super::{Parcel, SyncMessage, ordering};
@@ -31,11 +29,9 @@ pub struct Session {
     stage: Stage,
     /// `None` on a near link.
     pub round_trip: Option<Millis>,
-    /// The peer's. `None` if it takes everything.
-    pub scope: Option<Box<Scope>>,
     pub known: Known,
-    /// After an unfinished exchange, the earlier point from which to list.
-    pub relist_from: Option<Had>,
+    /// After an unfinished exchange, the earlier version from which to list.
+    pub relist_from: Option<u64>,
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
@@ -44,13 +40,9 @@ pub struct Session {
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     withheld: Withheld,
-    /// The peer's version of which this node has everything but `pulls` and `widenings`.
+    /// The peer's version of which this node has everything but `pulls`.
     pub level: Option<u64>,
     pub pulls: Pulls,
-    /// How far this node's scope had grown when the peer was last told of it.
-    pub growth: usize,
-    /// How many of those tellings are unanswered.
-    pub widenings: u32,
     /// The sweeps that either side has told the other.
     swept: SweepSet,
     /// Those of the peer's that this node has yet to sign.
@@ -71,7 +63,7 @@ enum Stage {
 }
 
 impl Session {
-    pub fn new(peer: NodeId, growth: usize, limits: SizeLimits) -> Self {
+    pub fn new(peer: NodeId, limits: SizeLimits) -> Self {
         let (stage, pulls) = (Stage::AwaitingOpen, Pulls::default());
         Self {
             peer,
@@ -79,7 +71,6 @@ impl Session {
             start: None,
             stage,
             round_trip: None,
-            scope: None,
             known: Known::default(),
             relist_from: None,
             heard: Vec::new(),
@@ -88,8 +79,6 @@ impl Session {
             withheld: Withheld::default(),
             level: None,
             pulls,
-            growth,
-            widenings: 0,
             swept: SweepSet::default(),
             unsigned: SweepSet::default(),
         }
@@ -99,9 +88,9 @@ impl Session {
         matches!(self.stage, Stage::Pushing)
     }
 
-    /// Whether the peer should be pushed changes of this shard.
-    pub fn takes(&self, key: ShardKey, shard: &Shard) -> bool {
-        !matches!(self.stage, Stage::AwaitingOpen) && covers(&self.scope, key, shard)
+    /// Whether the peer should be pushed changes.
+    pub fn has_opened(&self) -> bool {
+        !matches!(self.stage, Stage::AwaitingOpen)
     }
 
     /// Notes what a message shows that the peer has, until the next [`Self::push`].
@@ -161,23 +150,20 @@ impl Session {
     ) {
         let source = Some(self.peer);
         match (message, &mut self.stage) {
-            (SyncMessage::Open { start, level_with, scope, gained }, Stage::AwaitingOpen) => {
+            (SyncMessage::Open { start, level_with }, Stage::AwaitingOpen) => {
                 let since = level_with.filter(|(start, _)| *start == me);
                 let since = since.map_or(0, |(_, version)| version);
-                let before = scope.as_ref().zip(gained).map(|(scope, gain)| scope.before(&gain));
-                let mut had = Had { version: since, scope: before.map(Arc::new) };
-                let mut mine = Narrowing::since(&had, ledger, &scope);
-                had.scope = had.scope.or_else(|| scope.clone().map(Arc::from));
-                self.known = Known::new(had);
-                (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
+                let mut mine = Narrowing::since(since, ledger);
+                self.known = Known::new(since);
+                (self.start, self.listed) = (Some(start), ledger.version());
                 // Pushes begin now, so these cannot wait for the peer's choice.
                 let keys = mine.lines.iter().map(|&(key, _)| key);
                 let first = Vec::from_iter(keys.clone().filter(|key| key.rank() == Rank::First));
                 send_facts(shards_of(ledger, &first), None, &self.limits, send);
                 self.withheld.keep(ledger, keys);
                 self.stage = if me.node < self.peer {
-                    if let Some(earlier) = self.relist_from.as_ref().filter(|_| since > 0) {
-                        mine.go_back_to(earlier, ledger, &self.scope);
+                    if let Some(earlier) = self.relist_from.filter(|_| since > 0) {
+                        mine.go_back_to(earlier, ledger);
                     }
                     self.narrow_or_list(ledger, mine, send)
                 } else {
@@ -185,7 +171,7 @@ impl Session {
                 };
             }
             (SyncMessage::Slices(theirs), Stage::AwaitingSummary(mine, _)) => {
-                send(SyncMessage::EqualSlices(mine.prepare(ledger, &self.scope).answer(&theirs)))
+                send(SyncMessage::EqualSlices(mine.prepare(ledger).answer(&theirs)))
             }
             (SyncMessage::EqualSlices(equal), Stage::AwaitingEqualSlices(mine)) => {
                 crate::cover!("a first list is narrowed");
@@ -243,25 +229,12 @@ impl Session {
                     ledger.merge(key, &part, source);
                 }
             }
-            (SyncMessage::Widen(mut wider), _) => {
-                if let Some(earlier) = &self.scope {
-                    wider.add_plans_of(earlier);
-                }
-                let named = |key| self.scope.as_ref().is_none_or(|scope| scope.names(key));
-                let added =
-                    ledger.changed_among(0, |key, shard| !named(key) && wider.covers(key, shard));
-                let keys: Vec<_> = added.into_iter().map(|(key, _)| key).collect();
-                send_facts(shards_of(ledger, &keys), None, &self.limits, send);
-                send(SyncMessage::Widened);
-                self.scope = Some(wider);
-            }
             (SyncMessage::Sweeps(sweeps), _) => {
                 for sweep in &sweeps {
                     self.swept.join(sweep);
                     self.unsigned.join(sweep);
                 }
             }
-            (SyncMessage::Widened, _) => self.widenings = self.widenings.saturating_sub(1),
             _ => {}
         }
     }
@@ -272,7 +245,7 @@ impl Session {
         match self.round_trip {
             Some(time) => short.max(time.saturating_mul(LINES_A_MILLI) as usize),
             // The list is then of everything, and nearly all of that is equal.
-            None if self.known.had.version == 0 && self.scope.is_none() => 0,
+            None if self.known.had == 0 => 0,
             None => short,
         }
     }
@@ -284,7 +257,7 @@ impl Session {
         send: &mut impl FnMut(SyncMessage),
     ) -> Stage {
         if mine.len() > self.longest_plain_list()
-            && let Some(digests) = mine.prepare(ledger, &self.scope).ask(&self.limits)
+            && let Some(digests) = mine.prepare(ledger).ask(&self.limits)
         {
             send(SyncMessage::Slices(digests));
             return Stage::AwaitingEqualSlices(mine);

@@ -45,17 +45,9 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        Self::with_scopes([false; 3])
-    }
-
-    fn with_scopes(scoped: [bool; NODES as usize]) -> Self {
         let replica = |node| {
             let start = start(node, 0);
-            Replica {
-                start,
-                ledger: Ledger::default(),
-                sync: Sync::new(start, scoped[usize::from(node)]),
-            }
+            Replica { start, ledger: Ledger::default(), sync: Sync::new(start) }
         };
         Self { replicas: (0..NODES).map(replica).collect(), lanes: BTreeMap::new(), sent_bytes: 0 }
     }
@@ -87,7 +79,6 @@ impl World {
     }
 
     fn push_but(&mut self, node: u16, skipped: &[NodeId]) {
-        self.act(node, |r, sent| r.sync.widen(&r.ledger, &mut |to, m| sent.push((to, m))));
         self.act(node, |r, sent| r.sync.push(&r.ledger, skipped, &mut |to, m| sent.push((to, m))));
     }
 
@@ -177,7 +168,7 @@ impl World {
         }
         let replica = &mut self.replicas[usize::from(node)];
         replica.start.nonce[..2].copy_from_slice(&life.to_le_bytes());
-        replica.sync = Sync::new(replica.start, replica.sync.interest.is_some());
+        replica.sync = Sync::new(replica.start);
         // A node that starts reads its whole ledger as news.
         for (key, _) in replica.ledger.changed_since(0) {
             replica.sync.note(Change { key, range: 0..1, source: None });
@@ -251,8 +242,8 @@ proptest! {
 
     /// The reference is one ledger that is given every fact directly.
     #[test]
-    fn all_end_with_every_fact_however_links_come_and_go(steps in steps(), scoped: [bool; 3]) {
-        let (mut world, mut reference) = (World::with_scopes(scoped), Ledger::default());
+    fn all_end_with_every_fact_however_links_come_and_go(steps in steps()) {
+        let (mut world, mut reference) = (World::new(), Ledger::default());
         for (life, (node, other, step)) in steps.into_iter().enumerate() {
             let is_linked = world.lanes.contains_key(&(node, other));
             match step {
@@ -287,14 +278,6 @@ proptest! {
                 Step::Fold => world.change(node, |ledger| _ = ledger.fold(ledger.version())),
                 Step::Restart => world.restart(node, life as u16 + 1),
             }
-        }
-        // Every scope comes to cover every fact, wherever in the exchange this falls.
-        for node in 0..NODES {
-            let pack = PackId { start: start(0, 0), seq: 0 };
-            let fact = PackCell::default().take(NodeId(node));
-            reference.add_to_pack(pack, fact.clone());
-            world.change(node, |ledger| ledger.add_to_pack(pack, fact));
-            world.act(node, |replica, _| replica.sync.take_plan(PLAN));
         }
         for (a, b) in [(0, 1), (1, 2)] {
             if !world.lanes.contains_key(&(a, b)) {
@@ -418,18 +401,6 @@ fn nor_if_it_brought_more_shards_than_a_list_holds() {
 }
 
 #[test]
-fn brief_contacts_do_not_go_on_returning_what_a_scope_gained() {
-    for (giver, teller) in [(0, 1), (1, 0)] {
-        let mut world = World::with_scopes([teller == 0, teller == 1, false]);
-        world.scatter(giver, 0..200);
-        world.meet_and_count_listings();
-        world.act(teller, |replica, _| replica.sync.take_plan(PLAN));
-        world.meet_and_count_listings();
-        assert_brief_contacts_carry_news(world, teller);
-    }
-}
-
-#[test]
 fn a_change_crosses_among_folded_shards_that_are_listed_again() {
     let pack = |series| PackId { start: start(0, 0), seq: series * SERIES_PACKS };
     let first = PackCell::default().take(NodeId(0));
@@ -518,39 +489,6 @@ fn a_small_definition_comes_no_later_than_its_tokens_beside_a_large_one() {
     }
     let has = |plan| world.replicas[1].ledger.shard(part_key(plan, 0)).is_some();
     assert!(world.digests(1).len() < 100 && has(PLAN) && !has(PlanId([1; 8])));
-}
-
-#[test]
-fn a_scoped_node_takes_a_plan_once_a_neighbour_holds_one_of_its_tokens() {
-    let mut world = World::with_scopes([false, true, false]);
-    let clocks = crate::ledger::clocks::Clocks::new(start(9, 0), 0);
-    let token_for = |holder| clocks.mint(NodeId(holder), clocks.lease(1000, 0), 0);
-    world.change(0, |ledger| ledger.add_to_tasks(PLAN, 0..3 * BATCH_TASKS, token_for(1000)));
-    world.add_part(0, 0);
-    world.link(0, 1);
-    world.link(1, 2);
-    world.settle();
-    let keys = world.digests(1).into_iter().map(|(key, _)| key);
-    assert_eq!(Vec::from_iter(keys), [part_key(PLAN, 0)]);
-
-    let first = 5 * BATCH_TASKS;
-    world.change(0, |ledger| ledger.add_to_tasks(PLAN, first..first + 1, token_for(2)));
-    world.settle();
-    assert_eq!(world.digests(2).len(), 5);
-    assert_eq!(world.digests(2), world.digests(0));
-}
-
-#[test]
-fn a_scope_that_has_grown_is_listed_only_what_it_gained() {
-    let mut world = World::with_scopes([false, true, false]);
-    let (other, accepted) = (PlanId([8; 8]), TaskCell::acceptance(run(0, 0)));
-    world.scatter(0, 0..100);
-    world.change(0, |ledger| ledger.add_to_tasks(other, 0..2 * BATCH_TASKS, accepted));
-    for (plan, listed, known) in [(PLAN, 100, 100), (other, 2, 102)] {
-        world.act(1, |replica, _| replica.sync.take_plan(plan));
-        assert_eq!(world.meet_and_count_listings(), listed);
-        assert_eq!(world.digests(1).len(), known);
-    }
 }
 
 #[test]
@@ -708,12 +646,8 @@ fn a_narrowed_list_leaves_out_nothing_that_only_one_side_has() {
 }
 
 #[test]
-fn nodes_of_a_large_fleet_agree_in_one_thin_contact_after_a_restart() {
+fn news_of_both_crosses_in_one_thin_contact_after_a_restart() {
     let mut world = knowing_plans(0..2, 300_000);
-    for replica in &mut world.replicas {
-        replica.sync = Sync::new(replica.start, true);
-        replica.sync.take_plan(PLAN);
-    }
     for node in 0..2 {
         world.scatter(node, node.into()..u32::from(node) + 1);
     }
@@ -734,27 +668,6 @@ fn thin_contacts_carry_news_after_a_long_one_however_much_that_brought() {
         (0..2).for_each(|_| world.meet_thinly());
         assert!(world.digests(0) == world.digests(1), "news is stuck after node {giver} gave");
     }
-}
-
-#[test]
-fn a_scope_of_many_plans_crosses_once_in_a_contact_however_often_it_grows() {
-    let mut world = World::with_scopes([false, true, false]);
-    let take = |world: &mut World, plan| world.act(1, |replica, _| replica.sync.take_plan(plan));
-    let plan = |number: u32| PlanId(digest_of(&number).to_le_bytes());
-    take(&mut world, PLAN);
-    (0..100_000).for_each(|number| take(&mut world, plan(number)));
-    world.link(0, 1);
-    world.settle();
-    world.sent_bytes = 0;
-    for plan in (100_000..100_004).map(plan) {
-        world.change(0, |ledger| ledger.add_to_tasks(plan, 0..1, TaskCell::acceptance(run(0, 0))));
-        take(&mut world, plan);
-        world.settle();
-    }
-    assert!(world.sent_bytes < 1000, "{} bytes", world.sent_bytes);
-    world.scatter(0, 0..1);
-    world.settle();
-    assert_eq!(world.digests(0), world.digests(1));
 }
 
 /// A known issue: the list of the shards that really differ must cross whole.

@@ -9,7 +9,7 @@ use super::{Gauges, Malformed, Vouch};
 use crate::ids::{PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::policy::Load;
-use crate::sync::{Report, Scope};
+use crate::sync::Report;
 use crate::time::Millis;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,8 +22,6 @@ pub struct Bulletin {
     pub answers: Vec<(PackId, Fate)>,
     pub load: Load,
     pub gauges: Gauges,
-    /// `None` if it takes everything.
-    pub scope: Option<Box<Scope>>,
     pub beacons: Vec<Beacon>,
     /// Of those that an earlier letter has carried, in the order of their nodes.
     pub postmarks: Vec<Postmark>,

@@ -4,7 +4,6 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
 use corvid_core::io::mail::MailEffect;
 use corvid_core::io::{Effect, Step};
-use corvid_core::sync::Scope;
 use corvid_core::time::{MINUTE, Millis};
 
 use super::World;
@@ -18,8 +17,6 @@ const THOROUGH_GAP: Millis = 2 * MINUTE;
 #[derive(Default)]
 pub struct Watch {
     last: u64,
-    /// That of the last.
-    scope: Option<Box<Scope>>,
     next_look: Millis,
 }
 
@@ -32,20 +29,16 @@ impl World {
             let &Effect::Mail(MailEffect::Post(to, _)) = effect else { continue };
             let (now, process) = (self.now(), self.process(id));
             let (start, delta) = (process.start, process.node.delta_for(to));
-            let Watch { last, scope, next_look } = process.deltas.entry(to).or_default();
+            let Watch { last, next_look } = process.deltas.entry(to).or_default();
             if std::mem::replace(last, delta) == delta || delta == 0 {
                 continue;
             }
-            // A restarted reader can ask for less. It may then skip the earlier deltas, so none of
-            // those can stand for this one.
-            let before = std::mem::replace(scope, process.node.scope_of(to));
-            let is_narrower = before.iter().zip(&*scope).any(|(before, now)| before.exceeds(now));
-            if now < *next_look && !is_narrower {
+            if now < *next_look {
                 continue;
             }
             *next_look = now + gap;
             if self.hosts[id].contacts.contains(&LinkId::between(id, to)) {
-                let tokens = self.process(id).node.tokens_for(to);
+                let tokens = self.process(id).node.tokens();
                 self.hosts[to].deltas.insert((start, delta), tokens);
             }
         }

@@ -2,7 +2,6 @@
 
 use corvid_audit::comparisons::is_behind;
 use corvid_audit::evidence::{AGREEMENT_BPS, AGREEMENT_DELAY, AGREEMENT_TIME, Contact, Evidence};
-use corvid_core::sync::is_scoped;
 use corvid_core::time::Millis;
 
 use super::minute::Minute;
@@ -81,8 +80,7 @@ impl World {
             Some(minute) => {
                 let ([id, peer], [before, after]) = (link.0, minute.end(ledgers));
                 self.watch(link).expect("just found").rejoin = None;
-                let scoped = is_scoped(&self.setting.scenario.fleet, &self.setting.options.limits);
-                let contact = Contact { peer, before, after, stalled: false, scoped };
+                let contact = Contact { peer, before, after, stalled: false };
                 self.observe(id, contact.into_evidence());
                 self.setting.options.recheck
             }

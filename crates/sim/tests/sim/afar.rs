@@ -1,4 +1,4 @@
-//! What a node gets wrong for want of news from afar. Each test is expected to fail.
+//! What a node makes of news from afar, or of its lack.
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
@@ -41,8 +41,7 @@ fn known_issue_a_cut_off_node_takes_a_plan_though_all_members_that_it_knows_are_
 }
 
 #[test]
-#[should_panic(expected = "the distant loss is not counted")]
-fn known_issue_a_large_fleet_counts_the_losses_of_a_distant_basin() {
+fn a_large_fleet_counts_the_losses_of_a_distant_basin() {
     let mut world = Script::new().landers(9).rovers(121, "64 GB").start();
     let [near, far, maker, keeper] = world.ids(["lander-1", "lander-9", "rover-1", "rover-2"]);
     (0..8).for_each(|lander| world.connect(NodeId(lander), NodeId(lander + 1), FAST));

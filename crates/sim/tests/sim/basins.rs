@@ -1,18 +1,19 @@
-//! In a large fleet a lander takes only its region's tokens, and yet all that crosses gets through.
+//! In a large fleet every fact reaches every node, and results stay in their own basins.
 
 mod releases;
+mod topologies;
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Reply, Sealing, SizeLimits};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::inspect::{Unreadable, flagged_names};
-use corvid_core::time::{HOUR, MINUTE, SOL};
+use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
 
-/// So many that the regions of the first and the last have no lander in common.
+/// So many that the first and the last are several basins apart.
 const LANDERS: usize = 9;
 
 /// A chain of landers, each with the rover of its number. The other rovers only make it large.
@@ -71,16 +72,11 @@ impl Chain {
 const LOCAL: (usize, &str) = (1, "name = 't'\ninputs = ['raw/a']\nnear = 'rover-1'");
 
 #[test]
-fn a_local_plan_stays_within_three_landers_until_a_client_asks_further_off() -> Outcome {
+fn a_local_plan_is_known_to_every_lander() -> Outcome {
     let mut chain = Chain::with_tasks(&[LOCAL]);
     chain.world.put_now(chain.rovers[0], "raw/a", MB)?;
     chain.world.run_for(3 * HOUR)?;
     chain.finishes("t")?;
-    assert_eq!(chain.informed(), [true, true, true, true, false, false, false, false, false]);
-
-    let view = chain.world.node(chain.landers[8]).unwrap().inspect(0);
-    view.ask_about(view.headers()[0].0);
-    chain.world.run_for(20 * MINUTE)?;
     assert_eq!(chain.informed(), [true; LANDERS]);
     audited(chain.world);
     Ok(())
@@ -234,10 +230,13 @@ fn raw_data_that_clashes_with_a_far_basin_s_is_flagged_at_both_ends() -> Outcome
             world.put_now(rover, "raw/alike", MB)?;
         }
         world.run_for(HOUR)?;
+        // A rover that had heard of the name would refuse it.
+        world.cut(rovers[8], landers[8]);
         world.put_now(rovers[0], name, MB)?;
         // The first copy is stowed by the time that the second is put.
         world.run_for(4 * HOUR)?;
         world.put_rival(rovers[8], name, MB)?;
+        world.connect(rovers[8], landers[8], FAST);
         world.run_for(HOUR)?;
         for node in [rovers[0], landers[0], landers[8], rovers[8]] {
             assert_eq!(flags(&world, node), [name]);
@@ -261,29 +260,11 @@ fn a_clash_is_flagged_where_only_rovers_link_the_landers() -> Outcome {
         bridge.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
         world.put_now(rovers[0], "dem", MB)?;
         world.put_rival(rovers[8], "dem", MB)?;
-        world.run_for(SOL + 4 * HOUR)?;
+        world.run_for(4 * HOUR)?;
         for node in [rovers[0], landers[0], landers[8], rovers[8]] {
             assert_eq!(read(&world, node, "dem"), Err(Unreadable::Ambiguous), "on {node:?}");
         }
-        let bystander = world.node(rovers[2]).unwrap();
-        assert!(bystander.ledger().stems(rovers[0]).is_none());
     }
-    Ok(())
-}
-
-#[test]
-fn a_rover_takes_no_stems_while_its_landers_meet_twice_a_sol() -> Outcome {
-    let Chain { mut world, landers, rovers } = Chain::with_tasks(&[]);
-    world.connect(rovers[4], landers[5], FAST);
-    world.put_now(rovers[0], "dem", MB)?;
-    for _ in 0..3 {
-        world.cut(landers[4], landers[5]);
-        world.run_for(SOL / 2)?;
-        world.connect(landers[4], landers[5], FAST);
-        world.run_for(10 * MINUTE)?;
-    }
-    let has_stems = |node| world.node(node).unwrap().ledger().stems(rovers[0]).is_some();
-    assert_eq!([landers[5], rovers[4]].map(has_stems), [true, false]);
     Ok(())
 }
 
@@ -303,7 +284,6 @@ fn names_that_tell_their_rover_cost_no_roll() -> Outcome {
     };
     assert_eq!(count(landers[8], |key| matches!(key, ShardKey::Stems(_))), 2);
     assert_eq!(count(landers[0], |key| matches!(key, ShardKey::Roll(..))), 0);
-    assert_eq!(count(rovers[0], |key| matches!(key, ShardKey::Stems(_))), 0);
     Ok(())
 }
 
@@ -505,7 +485,7 @@ fn a_request_crosses_the_rover_that_links_two_basins() -> Outcome {
     world.cut(landers[1], landers[2]);
     world.connect(rovers[1], landers[2], FAST);
     world.put_now(rovers[0], "raw/a", MB)?;
-    world.run_for(2 * SOL)?;
+    world.run_for(HOUR)?;
     let asker = rovers[5];
     world.command(asker, Command::Fetch(vec!["raw/a".into()]))?;
     assert!(world.wait_for(HOUR, |world| world.node(asker).unwrap().locate("raw/a").is_some())?);

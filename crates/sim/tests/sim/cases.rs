@@ -319,10 +319,10 @@ fn a_result_evicted_before_its_acceptance_comes_back() -> Outcome {
 }
 
 #[test]
-fn a_rover_of_a_large_fleet_hears_of_a_distant_one_only_once_that_holds_a_token() -> Outcome {
+fn a_rover_of_a_large_fleet_hears_of_a_distant_one_whether_or_not_that_holds_a_token() -> Outcome {
     let task = on_rover("x", "1m");
     let script = Script::new().rovers(126, "64 GB").landers(3);
-    for (script, is_holder) in [(script.clone(), false), (script.submit("lander-1", &task), true)] {
+    for script in [script.clone(), script.submit("lander-1", &task)] {
         let mut world = script.start();
         let chain = world.ids(["rover-1", "lander-2", "lander-1", "rover-2"]);
         for _ in 0..3 {
@@ -333,7 +333,7 @@ fn a_rover_of_a_large_fleet_hears_of_a_distant_one_only_once_that_holds_a_token(
             }
         }
         let heard = |by| world.node(by).expect("it is up").inspect(0).heard(chain[0]).is_some();
-        assert_eq!([heard(chain[2]), heard(chain[3])], [true, is_holder]);
+        assert_eq!([heard(chain[2]), heard(chain[3])], [true, true]);
         audited(world);
     }
     Ok(())

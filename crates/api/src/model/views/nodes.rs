@@ -128,9 +128,6 @@ pub struct Unsaved {
     /// The retired nodes that had the last known copy of some packs, most first.
     #[serde(default)]
     pub lost: Vec<SoleKeeper>,
-    /// The fleet has over 128 nodes, so the lists may leave out the packs of distant basins.
-    #[serde(default)]
-    pub regional: bool,
     /// The saved packs of which both keepers are rovers of one team, most first.
     #[serde(default)]
     pub teams: Vec<TeamPacks>,

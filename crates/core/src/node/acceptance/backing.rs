@@ -20,7 +20,6 @@ use crate::ledger::task::{TaskCell, Vote, is_result};
 use crate::ledger::terms::{PanelId, Term, TermId};
 use crate::node::context::Context;
 use crate::node::directory::Directory;
-use crate::sync::is_scoped;
 use crate::sync::sweeps::Ticket;
 
 /// What this node may do for a plan's results.
@@ -98,8 +97,8 @@ impl AcceptanceMut<'_> {
 
     /// Tells whether this start should answer the new term, so that contenders need not wait for sweeps.
     pub(super) fn note_ended_terms(&mut self, panel: PanelId) -> bool {
-        // In a large fleet, answers travel without their plans' votes.
-        if self.cx.sync.is_scoped() || is_scoped(&self.cx.fleet, &self.cx.limits) {
+        // A large fleet's answers of disk format 1.8 have travelled without their plans' votes.
+        if self.cx.has_basins() {
             return false;
         }
         let ended = self.acceptance.contests.ended.entry(panel).or_default();

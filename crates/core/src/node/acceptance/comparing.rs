@@ -254,7 +254,6 @@ impl AcceptanceMut<'_> {
             }
             let text = self.plans[&plan].plan.name(task.index);
             for rival in Vec::from_iter(self.plans.producers(&text).filter(|&it| it != task)) {
-                self.cx.sync.take_plan(rival.plan);
                 self.compare_twins(name, task, rival);
             }
             let ledger = &self.cx.ledger;

@@ -12,7 +12,6 @@ use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::terms::{Answer, Candidacy, PanelId, TermId, Terms};
 use crate::ledger::values::next_revision;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
-use crate::sync::is_scoped;
 use crate::time::{HOUR, Millis, SECOND, SOL};
 
 /// How long each member leaves the one before it to end a stall, when enough are linked to do so.
@@ -113,11 +112,11 @@ impl Panels {
 }
 
 impl super::Acceptance {
-    /// Only where sync `is_scoped` do findings name filed plans.
-    pub fn note_filed(&mut self, plan: PlanId, header: &Header, fleet: &Fleet, is_scoped: bool) {
+    /// Only in a fleet that `has_basins` do findings name filed plans.
+    pub fn note_filed(&mut self, plan: PlanId, header: &Header, fleet: &Fleet, has_basins: bool) {
         self.panels.add_plan(plan, header, fleet);
         let panel = self.panels.all.entry(PanelId::of(&header.witnesses)).or_default();
-        if !is_scoped && panel.foremost.is_some_and(|(_, foremost)| foremost != plan) {
+        if !has_basins && panel.foremost.is_some_and(|(_, foremost)| foremost != plan) {
             panel.plans.remove(&plan);
         }
     }
@@ -163,7 +162,7 @@ impl AcceptanceMut<'_> {
         let owes_answer = self.note_ended_terms(id);
         let panel = self.acceptance.panels.touch(id);
         panel.owes_answer |= owes_answer;
-        if !self.cx.sync.is_scoped() {
+        if !self.cx.has_basins() {
             // One that is taken back joins again.
             let is_filed = |plan| self.cx.ledger.is_filed(ShardKey::Header(plan));
             panel
@@ -172,7 +171,6 @@ impl AcceptanceMut<'_> {
         }
         let plans = self.plans.in_memory().map(|(&plan, _)| plan).chain(self.plans.undefined());
         for plan in BTreeSet::from_iter(plans.filter(|plan| panel.plans.contains_key(plan))) {
-            self.follow_if_seated(plan);
             if let Some(known) = self.plans.get(&plan).filter(|it| !it.open_batches.is_empty()) {
                 self.count_votes(plan, 0..known.header.tasks);
             }
@@ -192,14 +190,6 @@ impl AcceptanceMut<'_> {
     pub fn join_panel(&mut self, plan: PlanId) {
         if let Some(header) = self.cx.ledger.header(plan) {
             self.acceptance.panels.add_plan(plan, header, &self.cx.fleet);
-        }
-        self.follow_if_seated(plan);
-    }
-
-    fn follow_if_seated(&mut self, plan: PlanId) {
-        if self.cx.ledger.terms_of(plan).is_some_and(|terms| terms.seat_of(self.cx.start).is_some())
-        {
-            self.cx.sync.take_plan(plan);
         }
     }
 
@@ -260,9 +250,6 @@ impl AcceptanceMut<'_> {
         if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
             return;
         }
-        if panel.candidacy.is_some() && self.cx.sync.is_scoped() {
-            self.take_testified_plans(id, panel, &terms);
-        }
         if let Some((candidacy, since)) = &panel.candidacy
             && let Some(opened) = self.open_term(id, panel, candidacy, &terms)
         {
@@ -293,20 +280,10 @@ impl AcceptanceMut<'_> {
         }
     }
 
-    /// An answer counts only once this node has the acceptances that it adds to the base.
-    fn take_testified_plans(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
-        let told = panel.answers(id, &self.cx.ledger).flat_map(|answer| &answer.testimony);
-        for (plan, found) in told.flat_map(|it| &it.findings.0) {
-            if terms.base.as_ref().and_then(|base| base.findings.0.get(plan)) != Some(found) {
-                self.cx.sync.take_plan(*plan);
-            }
-        }
-    }
-
     /// The terms with this start's own open, if it has the answers for that.
     ///
     /// A base does not say which run closed a task, so two nodes must know that. In a small fleet the
-    /// order of sending sees to it. In a large one, a node carries terms without their plans' tasks.
+    /// order of sending sees to it. In a large one, a node of disk format 1.8 has terms without their plans' tasks.
     fn open_term(
         &self,
         id: PanelId,
@@ -315,7 +292,7 @@ impl AcceptanceMut<'_> {
         terms: &Terms,
     ) -> Option<Terms> {
         let ledger = &self.cx.ledger;
-        if !is_scoped(&self.cx.fleet, &self.cx.limits) {
+        if !self.cx.has_basins() {
             let mut opened =
                 candidacy.open(terms, panel.answers(id, ledger), || panel.findings(ledger))?;
             if let Some(it) = &mut opened.base {
@@ -446,7 +423,7 @@ impl AcceptanceMut<'_> {
             return;
         }
         let mut testimony = is_asked.then(|| terms.testify(panel.findings(&self.cx.ledger)));
-        if let Some(told) = testimony.as_mut().filter(|_| !self.cx.sync.is_scoped()) {
+        if let Some(told) = testimony.as_mut().filter(|_| !self.cx.has_basins()) {
             told.findings = told.findings.without_filed(&self.cx.ledger);
         }
         let answer = Answer {

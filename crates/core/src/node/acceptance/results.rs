@@ -163,7 +163,6 @@ impl AcceptanceMut<'_> {
     fn call_for_rivals(&mut self, name: NameKey, place: Place, task: TaskId) {
         let producers = self.plans.producers(&self.storage.shelf().item(place).name);
         for rival in producers.filter(|&rival| rival != task).collect::<SmallVec<[_; 1]>>() {
-            self.cx.sync.take_plan(rival.plan);
             if !self.cx.is_closed(rival) {
                 self.acceptance.watch.add(rival, name);
                 continue;
@@ -314,7 +313,6 @@ impl AcceptanceMut<'_> {
     fn ground(&mut self, name: NameKey, lineage: Lineage, may_fetch: bool) {
         // Inputs are mostly accepted in order, so once the last is, there is no more to wait for.
         for &Provisional { position, task, run } in lineage.provisional.iter().rev() {
-            self.cx.sync.take_plan(task.plan);
             // A decision will do, or each link of a chain would take a round trip.
             let cell = self.cx.ledger.task(task);
             if cell.is_some_and(|cell| cell.is_decided_for(run)) {
@@ -362,7 +360,6 @@ impl AcceptanceMut<'_> {
         let Some(input_name) = known.map(|known| known.plan.name(input.index)) else { return };
         let key = NameKey::of(&input_name);
         for twin in self.plans.producers(&input_name).filter(|&twin| twin != input) {
-            self.cx.sync.take_plan(twin.plan);
             match self.lookup().accepted_print(key, twin) {
                 Some(it) if read.is_some_and(|read| read.matches(it.bytes)) => {
                     self.mark(made.task, made.run, Marks::PASSED_OVER)

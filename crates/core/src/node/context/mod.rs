@@ -33,7 +33,7 @@ use crate::io::{Boot, Effect, Notice, SizeLimits, Step, Write};
 use crate::ledger::Ledger;
 use crate::ledger::clocks::Clocks;
 use crate::policy::{Habits, Policy};
-use crate::sync::{Sync, is_scoped};
+use crate::sync::Sync;
 use crate::time::Millis;
 use crate::wire::{Message, Postmark};
 
@@ -98,8 +98,7 @@ impl Context {
             echoes: BTreeMap::new(),
             suspects: Suspects::default(),
             new_disk: NewDisk::default(),
-            sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))
-                .with_limits(boot.limits),
+            sync: Sync::new(boot.start).with_limits(boot.limits),
             pace: Pace::default(),
             effort: Effort::default(),
             fleet: boot.fleet,
@@ -123,6 +122,19 @@ impl Context {
 
     pub fn has_recovered(&self) -> bool {
         self.ledger.loaded_by.is_some()
+    }
+
+    pub fn has_basins(&self) -> bool {
+        self.limits.has_basins(&self.fleet)
+    }
+
+    /// Whether a node is far from all these, which only one of a fleet with basins can be. A node that
+    /// has not said whom it meets is near.
+    pub fn is_far_from(&self, node: NodeId, mut others: impl Iterator<Item = NodeId>) -> bool {
+        let met = self.ledger.profile(node).map_or(&[][..], |it| &it.value.neighbours[..]);
+        !met.is_empty()
+            && !others.any(|other| other == node || met.iter().any(|&(it, _)| it == other))
+            && self.has_basins()
     }
 
     /// Whether this start has finished a sync with a peer.

@@ -46,8 +46,6 @@ pub struct Known {
     pub side_bytes: BTreeMap<u32, u64>,
     pub loans: Loans,
     pub tokens: Tokens,
-    /// This node has taken the plans that it knew then to make this one's inputs.
-    pub follows_suppliers: bool,
     /// Some task may need one that needs a third.
     pub has_chains: bool,
     /// A fleet file that this start has had could run all its tasks.
@@ -161,7 +159,6 @@ impl Known {
             side_bytes: BTreeMap::new(),
             loans: Loans::new(),
             tokens: Tokens::Uncounted,
-            follows_suppliers: false,
             is_claimable_bare: is_claimable_bare(&plan, fleet),
             plan: Dozing::new(plan),
             header,
@@ -235,10 +232,6 @@ impl Known {
         let has_lead = |number| self.presence.get(number).is_some_and(|batch| batch.leads > 0);
         let is_bare = move |number| inputless || self.bare_batches.contains(number);
         self.open_batches.iter().filter(move |number| is_bare(number) || has_lead(number)).copied()
-    }
-
-    pub fn has_any_lead(&self) -> bool {
-        self.presence.values().any(|batch| batch.leads > 0)
     }
 
     /// False only if all these tasks, which are of one batch, have [`Inputs::NoLead`] and need their lead.

@@ -68,14 +68,14 @@ impl Directory {
         self.uses_of(name, None).into_iter().chain(filed)
     }
 
-    /// Whether a task that may yet run, of a plan that `counts`, reads this name.
-    pub fn is_open_input(&self, cx: &Context, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
+    /// Whether a task that may yet run reads this name.
+    pub fn is_open_input(&self, cx: &Context, name: &str) -> bool {
         if Bug::IgnoreInputs.is_planted() {
             return false;
         }
-        self.all_uses_of(name).any(|(plan, tasks, _)| {
-            counts(plan) && !cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
-        }) || self.later_readers(cx, name, Plan::is_read_later).next().is_some()
+        self.all_uses_of(name)
+            .any(|(plan, tasks, _)| !cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell)))
+            || self.later_readers(cx, name, Plan::is_read_later).next().is_some()
     }
 
     /// Whether this node tells its clients when the task's result in this pack is final.

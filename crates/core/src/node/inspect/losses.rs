@@ -16,7 +16,6 @@ use crate::ids::{NameKey, NodeId, PackId, StartId, TaskId};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
 use crate::node::context::live_runs;
-use crate::sync::is_scoped;
 
 /// Numbers of packs, by node.
 #[derive(Default)]
@@ -29,8 +28,6 @@ pub struct Shortfalls {
     /// that were never saved count only while a task still lacks a result that went with that node.
     /// Raw data counts until a node that knows the pack's names has found them all to be put again.
     pub lost: BTreeMap<NodeId, u32>,
-    /// The fleet is so large that this node follows only the packs of its region.
-    pub is_regional: bool,
 }
 
 /// What a lander or archive last said of the data that rests on it and one other, with no third copy.
@@ -122,7 +119,6 @@ impl Inspector<'_> {
     /// The same, telling of each pack that has no known copy.
     pub(in crate::node) fn shortfalls_with(&self, mut on_loss: impl FnMut(PackId)) -> Shortfalls {
         let (cx, mut found) = (&self.node.cx, Shortfalls::default());
-        found.is_regional = is_scoped(&cx.fleet, &cx.limits);
         let is_missed = |node| self.is_retired(node) || self.is_away(node);
         let of_results = LazyCell::new(|| self.node.lookup().starts_of_results());
         let made_good = LazyCell::new(|| cx.ledger.packs_made_good());

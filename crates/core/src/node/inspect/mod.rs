@@ -60,7 +60,7 @@ pub use super::context::{DeadEnd, Stage};
 pub use super::names::Unreadable;
 use crate::book::Page;
 use crate::fleet::{Fleet, Forecast};
-use crate::ids::{NodeId, PackId, PlanId};
+use crate::ids::{NodeId, PackId};
 use crate::lookups::Lookups;
 use crate::plan::Plan;
 use crate::time::{MINUTE, Millis};
@@ -99,11 +99,6 @@ impl<'a> Inspector<'a> {
     /// The forecast in use, with its revision if it was published and not given at the start.
     pub fn forecast(&self) -> (&'a Forecast, Option<u32>) {
         (&self.node.cx.forecast, self.node.cx.ledger.edition.map(|edition| edition.revision))
-    }
-
-    /// A lander or archive of a large fleet then takes the plan, if it is another basin's.
-    pub fn ask_about(&self, plan: PlanId) {
-        self.node.cx.sync.ask_about(plan);
     }
 
     /// The `witnesses` for the redo of this plan.

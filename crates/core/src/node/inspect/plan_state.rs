@@ -19,7 +19,6 @@ use crate::node::context::{Case, Chances, Stage, live_runs};
 use crate::node::directory::due;
 use crate::node::plans::fact_of;
 use crate::plan::Plan;
-use crate::sync::is_scoped;
 use crate::time::Millis;
 
 /// A plan and its tokens at one moment. It shares the ledger's batches, so it is cheap to take.
@@ -281,10 +280,7 @@ impl Inspector<'_> {
     }
 
     fn defined(&self, state: PlanState) -> PlanState {
-        // A lander has a distant plan's definition, but nothing to say of its tasks.
-        let is_distant =
-            state.batches.is_empty() && is_scoped(&self.node.cx.fleet, &self.node.cx.limits);
-        let definition = if is_distant { None } else { self.plan(state.id).cloned() };
+        let definition = self.plan(state.id).cloned();
         PlanState { deeds: self.node.deeds(state.id, definition.as_deref()), definition, ..state }
     }
 }

@@ -45,7 +45,6 @@ impl NamesMut<'_> {
                 self.cx.flag(TaskId { plan, index });
             }
             for other in self.plans.producers(&name).filter(|other| other.plan != plan) {
-                self.cx.sync.take_plan(other.plan);
                 match self.cx.has_result(other) {
                     true => self.names.seals.late.add_output(name.clone()),
                     false => _ = self.names.stand_ins.insert(other),

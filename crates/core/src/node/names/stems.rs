@@ -183,10 +183,6 @@ impl NamesMut<'_> {
                 self.names.rolls.review(pack);
             }
         }
-        // In a large fleet, a rover would not hear the others' stems and rolls.
-        if !self.names.stems.undrained.is_empty() {
-            self.cx.sync.ferry();
-        }
     }
 
     /// Gives each of these names of the pack a stem, if it needs them.

@@ -7,9 +7,8 @@ use super::shipments::Shipments;
 use super::{Neighbours, Peer};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::mail::Allowance;
-use crate::node::context::Context;
 use crate::sync::sweeps::SweepSet;
-use crate::sync::{Deltas, Reading, Scope};
+use crate::sync::{Deltas, Reading};
 use crate::time::{HOUR, Millis, SECOND, SOL};
 use crate::wire::{Fate, Message};
 
@@ -59,14 +58,11 @@ pub struct Correspondent {
 
     pub is_bulletin_due: bool,
     pub bulletin_ration: Ration,
-    /// How far this node's scope had grown at the last bulletin.
-    pub growth: usize,
     pub next_beacons: Millis,
     pub next_vouches: Millis,
 
     /// The start that wrote its latest bulletin, when, and the last letter that it had heard by then.
     pub latest: Option<(StartId, Millis, u64)>,
-    pub scope: Option<Box<Scope>>,
     pub asks: Vec<PackId>,
     pub refusals: BTreeMap<PackId, Fate>,
 }
@@ -105,12 +101,6 @@ impl Correspondent {
 }
 
 impl Neighbours {
-    /// What a correspondent is sent. `None` is everything.
-    pub fn scope_of(&self, cx: &Context, reader: NodeId) -> Option<Box<Scope>> {
-        let stated = self.correspondents.get(&reader).filter(|it| it.latest.is_some());
-        stated.map_or_else(|| cx.sync.least_scope(reader), |it| it.scope.clone())
-    }
-
     /// Whether a correspondent's latest bulletin asks what has become of the pack.
     pub fn is_asked_about(&self, pack: PackId) -> bool {
         self.correspondents.values().any(|it| it.asks.binary_search(&pack).is_ok())

@@ -141,10 +141,8 @@ impl PlansMut<'_> {
             let volume = cabinet.with_cards(number, volume);
             self.cx.ledger.load_volume(number, &volume);
             for Card { id, note, .. } in cabinet.current_cards(number, &volume) {
-                match id {
-                    DossierId::Batch(batch) => self.cx.sync.take_plan(batch.plan),
-                    DossierId::Release(_) => _ = with_releases.insert(number, volume.clone()),
-                    DossierId::Series(series) => self.cx.sync.take_packs_of(series.start.node),
+                if let DossierId::Release(_) = id {
+                    with_releases.insert(number, volume.clone());
                 }
                 let Some(plan) = id.whole_plan() else { continue };
                 let entry = entry_in(note);

@@ -131,7 +131,6 @@ impl PlansMut<'_> {
         // An old disk may not show that another node has taken over.
         self.cx.caught_up()
             && may_act(self.cx.me)
-            && self.cx.sync.takes_plan(plan)
             && vacant_for >= place() * (self.cx.fleet.silence / TURNS_A_SILENCE).max(LEAST_TURN)
             && self.needs_a_home(plan, known, place() == 0)
     }
@@ -215,12 +214,11 @@ impl PlansMut<'_> {
         self.become_home(plan);
     }
 
-    /// A node where a plan is submitted follows all of it, and is a home unless the plan names another.
+    /// A node where a plan is submitted is a home unless the plan names another.
     pub fn note_submitted(&mut self, plan: PlanId, home: NodeId) {
         if home == self.cx.me {
             return self.become_home(plan);
         }
-        self.cx.sync.take_plan(plan);
         if self.cx.ledger.takeovers(plan).of(self.cx.me).is_none() {
             let fact = Takeovers::submitted_at(self.cx.me, self.cx.mission_time());
             self.cx.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
@@ -275,7 +273,6 @@ impl PlansMut<'_> {
     fn homes_joined(&mut self, plan: PlanId, joined: &[NodeId]) {
         // A node on an old disk hears of its own takeover from others.
         if joined.contains(&self.cx.me) {
-            self.cx.sync.take_plan(plan);
             self.cx.write(Write::Put(Record::NewHome(plan)));
             self.announce_as_new_home(plan);
         }

@@ -36,7 +36,7 @@ impl PlansMut<'_> {
         // Data that is older than the plan may have left its maker, so its keepers speak up too.
         let kept = || self.cx.ledger.pack(extent.pack).is_some_and(|cell| cell.kept_by(self.cx.me));
         let kept_before_plan = only.is_some() && !made_here && kept();
-        let (mut sharers, made_by) = (0, item.lineage().map(|lineage| lineage.task.plan));
+        let mut sharers = 0;
         let uses = self.plans.uses_of(&item.name, only);
         let readers = uses.iter().map(|(_, tasks, _)| tasks.len() as u64).sum();
         if readers > 0 {
@@ -57,9 +57,6 @@ impl PlansMut<'_> {
             }
             if is_lead && only.is_none() {
                 self.review_bids(plan, tasks.clone());
-            }
-            if is_lead && made_by != Some(plan) {
-                self.announce_from_afar(plan, tasks.clone(), place);
             }
             if only.is_none() && (is_lead || tasks.len() == 1) {
                 self.inputs_changed(plan, tasks);

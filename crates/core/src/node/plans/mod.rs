@@ -3,7 +3,6 @@
 
 mod adoption;
 mod filing;
-mod following;
 mod homes;
 mod inputs;
 mod lending;

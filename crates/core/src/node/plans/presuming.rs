@@ -1,7 +1,7 @@
 //! Standing in for the tokens of a plan that came without them.
 //!
-//! A contact or a letter can end between a plan's definition and its tokens, and a large fleet sends
-//! them apart on purpose. Their minter may never be heard of again. But the header says when its last
+//! A contact or a letter can end between a plan's definition and its tokens.
+//! Their minter may never be heard of again. But the header says when its last
 //! lease ends, so from then on any node may *presume* that the minter has let every
 //! token lapse. Claims then go as they do for any other.
 
@@ -34,13 +34,7 @@ fn presumed_token(known: &Known) -> Option<TaskCell> {
 
 impl PlansMut<'_> {
     pub fn presume_lacked_tokens(&mut self) {
-        // A distant plan is taken for as little as a client's question, and may have ended long ago.
-        let doubtful = self.plans.open().filter(|&(_, known)| {
-            known.tokens != Tokens::All
-                && (self.cx.sync.is_nearby(&known.header)
-                    || known.has_any_lead()
-                    || minters(known).any(|it| it == self.cx.me))
-        });
+        let doubtful = self.plans.open().filter(|&(_, known)| known.tokens != Tokens::All);
         for plan in Vec::from_iter(doubtful.map(|(plan, _)| plan)) {
             let tokens = self.review_tokens(plan);
             if let Some(known) = self.plans.get_mut(&plan) {
@@ -56,16 +50,14 @@ impl PlansMut<'_> {
         }
         let Some(presumed) = presumed_token(known) else { return Tokens::Uncounted };
         let since = if let Tokens::LackedSince(since) = known.tokens { since } else { now };
-        // Keepers have the inputs of many plans that other basins see to, and must not take them all.
+        // Keepers have the inputs of many plans that other basins see to, and must not claim them all.
         let sees_to_it = |minter| {
             minter != self.cx.me
                 && !self.cx.is_retired(minter)
                 && self.cx.clocks.silence_over_restarts(minter, now) < self.cx.fleet.silence
         };
-        if !self.cx.sync.takes_plan(plan) {
-            if !minters(known).any(sees_to_it) {
-                self.cx.sync.take_plan(plan);
-            }
+        let parties = known.header.homes.iter().chain(&known.header.witnesses).copied();
+        if self.cx.is_far_from(self.cx.me, parties) && minters(known).any(sees_to_it) {
             return Tokens::LackedSince(now);
         }
         if now - since < GRACE || self.cx.sync.is_hearing_out() {

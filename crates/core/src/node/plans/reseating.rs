@@ -33,7 +33,6 @@ impl PlansMut<'_> {
                 let bytes = known.plan.to_bytes();
                 let Ok(again) = Plan::from_bytes(&bytes, &self.cx.fleet) else { continue };
                 let header = Header { witnesses, ..Header::clone(&known.header) };
-                self.cx.sync.take_plan(right);
                 self.launch(right, again, &bytes, header);
                 self.cx.push_soon();
             }

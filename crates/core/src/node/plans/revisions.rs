@@ -67,10 +67,9 @@ impl PlansMut<'_> {
                 let end = tasks.end.min(replaced.end).min(old.plan.task_count());
                 let successors = (tasks.start.max(replaced.start)..end)
                     .filter_map(|task| new.version_of(&old.plan.plain_name(task)));
-                let lacks_it = |&index: &u32| match self.cx.ledger.task(TaskId { plan: id, index })
-                {
-                    Some(cell) => !cell.closed && is_news(fact, cell),
-                    None => self.cx.sync.takes_plan(id),
+                let lacks_it = |&index: &u32| {
+                    let cell = self.cx.ledger.task(TaskId { plan: id, index });
+                    cell.is_none_or(|cell| !cell.closed && is_news(fact, cell))
                 };
                 for tasks in ranges_of(BTreeSet::from_iter(successors.filter(lacks_it))) {
                     self.cx.ledger.add_to_tasks(id, tasks, fact.clone());

@@ -6,12 +6,8 @@ mod bids;
 use std::ops::Range;
 
 use super::PlansMut;
-use crate::ids::{PlanId, TaskId};
-use crate::ledger::runs::{Shared, ranges_of};
+use crate::ids::PlanId;
 use crate::ledger::shard::BATCH_TASKS;
-use crate::ledger::sites::Site;
-use crate::ledger::task::{TaskCell, Token};
-use crate::node::shelf::Place;
 
 /// How many tasks after one with a wrong hint are guessed to belong at the same site.
 const GUESSED_TASKS: u32 = 512;
@@ -25,32 +21,6 @@ impl PlansMut<'_> {
             if let Some(it) = known {
                 it.bare_batches.insert(tasks.start / BATCH_TASKS);
             }
-        }
-    }
-
-    /// Says that a lead input from outside the plan is here, though neither this node nor its maker
-    /// may know the tasks' tokens. That fact alone brings their plan into this node's scope.
-    pub(super) fn announce_from_afar(&mut self, id: PlanId, tasks: Range<u32>, input: Place) {
-        if !self.cx.sync.is_carrier() || self.cx.habits.flood {
-            return;
-        }
-        let (me, plan, (item, extent)) =
-            (self.cx.me, &self.plans[&id].plan, self.storage.shelf().open(input));
-        let maker = extent.pack.start.node;
-        let is_named = self.cx.fleet.contains(maker)
-            && item.name.split('/').any(|part| part == self.cx.fleet.node(maker).name);
-        let is_stray = |&index: &u32| {
-            let unmoved = |token: Token| {
-                (token.epoch, token.hop) == (0, 0) && ![me, maker].contains(&token.holder)
-            };
-            let waits =
-                |cell: &Shared<TaskCell>| cell.token.is_some_and(unmoved) && !cell.sites.is_sure();
-            !plan.near(index).map_or(is_named, |hint| hint == maker)
-                && self.cx.ledger.task(TaskId { plan: id, index }).is_none_or(waits)
-        };
-        let fact = TaskCell::of_site(Site::of_lead(true, me));
-        for tasks in ranges_of(tasks.filter(is_stray)) {
-            self.cx.ledger.add_to_tasks(id, tasks, fact.clone());
         }
     }
 

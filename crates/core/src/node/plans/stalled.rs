@@ -46,8 +46,7 @@ fn is_at_rest(cell: &TaskCell) -> bool {
 impl PlansMut<'_> {
     /// Takes the plan's batches that are in memory.
     pub(super) fn stall_of(&self, plan: PlanId, batches: &[BatchId]) -> Option<Stall> {
-        // In a large fleet, what a node is sent depends on the cells of open tasks.
-        if self.cx.sync.is_scoped() || self.cx.habits.flood {
+        if self.cx.habits.flood {
             return None;
         }
         let (known, mut open, mut inputs) = (&self.plans[&plan], Vec::new(), 0);

@@ -116,12 +116,6 @@ impl StorageMut<'_> {
         let bytes = self.cx.full_size(manifest.size());
         self.storage.loans.note_shelved(pack);
         self.cx.signal(Signal::PackShelved(pack));
-        if self.is_bound_here(&manifest) {
-            let results = manifest.items.iter().filter_map(|item| item.lineage());
-            for lineage in results {
-                self.cx.sync.take_plan(lineage.task.plan);
-            }
-        }
         self.storage.shelf.insert(
             manifest,
             Usage { bytes, arrived: self.cx.now, ..Usage::default() },
@@ -354,8 +348,6 @@ impl StorageMut<'_> {
     fn mark_saved(&mut self, manifest: &Manifest) {
         let lineages = manifest.items.iter().filter_map(|item| item.lineage());
         let mut results: Vec<_> = lineages.map(|lineage| (lineage.run, lineage.task)).collect();
-        // A node that only carries another basin's results leaves that to the nodes there.
-        results.retain(|(_, task)| self.cx.sync.takes_plan(task.plan));
         results.sort_unstable();
         for span in results.chunk_by(|(run, task), (same, next)| run == same && next.follows(*task))
         {
@@ -376,12 +368,6 @@ impl StorageMut<'_> {
     pub(super) fn item_arrived(&mut self, pack: PackId, index: usize) {
         let Some(name) = self.item_key(pack, index) else { return };
         let place = self.storage.shelf.index(pack, index, name);
-        if self.requests.is_wanted(name, self.cx.me) {
-            let lineage = self.storage.shelf.item(place).lineage();
-            if let Some(lineage) = lineage {
-                self.cx.sync.take_plan(lineage.task.plan);
-            }
-        }
         self.cx.signal(Signal::ItemArrived(name, place));
     }
 

@@ -67,7 +67,7 @@ impl StorageMut<'_> {
                     .map(NameKey::of)
                     .any(|name| nodes.iter().any(|&node| self.cx.ledger.is_pinned(node, name)))
             }
-            Hold::Reader => names.any(|name| self.plans.is_open_input(self.cx, name, |_| true)),
+            Hold::Reader => names.any(|name| self.plans.is_open_input(self.cx, name)),
         }
     }
 
@@ -92,14 +92,11 @@ impl StorageMut<'_> {
                             .pack(shelf.pack_at(place).manifest.id)
                             .is_none_or(|it| !it.released)
                 };
-                let task = item.task().filter(|it| self.cx.sync.takes_plan(it.plan));
-                let task = task.and_then(|task| ledger.task(task));
+                let task = item.task().and_then(|task| ledger.task(task));
                 (is_awaited && task.is_none_or(|it| it.closed)
                     || cell.is_unswept() && task.is_some_and(|it| may_run(it))
                     || pinning.iter().any(|&node| ledger.is_pinned(node, name))
-                    || self
-                        .plans
-                        .is_open_input(self.cx, &item.name, |plan| self.cx.sync.takes_plan(plan)))
+                    || self.plans.is_open_input(self.cx, &item.name))
                     && !shelf.usable(name).any(stands_in)
             })
     }

@@ -101,10 +101,6 @@ impl StorageMut<'_> {
             self.storage.releases.reclaimable.remove(pack);
             return true;
         };
-        let is_keeper = self.cx.ledger.pack(pack).is_some_and(|cell| cell.rests_on(self.cx.me));
-        if is_keeper && self.storage.releases.rank_of_pack(self.cx, &manifest).is_some() {
-            self.take_plans_of(&manifest);
-        }
         match self.fate(pack) {
             Fate::Ordinary => self.withdraw(pack),
             Fate::Early => self.storage.releases.judge_next_turn(pack),
@@ -376,16 +372,6 @@ impl StorageMut<'_> {
             }
         }
         true
-    }
-
-    /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
-    fn take_plans_of(&mut self, pack: &Manifest) {
-        if self.cx.sync.is_scoped() {
-            for (plan, _) in self.tasks_around(pack) {
-                self.cx.sync.take_plan(plan);
-                self.storage.tickets.plans.insert(plan);
-            }
-        }
     }
 }
 

@@ -105,7 +105,7 @@ impl StorageMut<'_> {
 
     /// The chores of storage, which give up what is no longer worth its room.
     pub fn tidy(&mut self) {
-        if !self.plans.open().any(|(plan, _)| self.cx.sync.takes_plan(plan)) {
+        if self.plans.open().next().is_none() {
             self.storage.custody.popular.clear();
         }
         self.drop_needless_partials();

@@ -105,8 +105,9 @@ impl Node {
     fn wait_to_stand_in(&self, plan: PlanId) -> Option<Millis> {
         let (fleet, me) = (&self.cx.fleet, self.cx.me);
         let may = |node: NodeId| fleet.role(node) == Role::Lander && !fleet.is_relay(node);
+        let homes = self.cx.ledger.header(plan)?.homes.iter().copied();
         let ahead = self.neighbours.peers.keys().filter(|&&peer| peer < me && may(peer)).count();
-        (may(me) && self.cx.sync.takes_plan(plan)).then_some(TURN * (1 + ahead as u64))
+        (may(me) && !self.cx.is_far_from(me, homes)).then_some(TURN * (1 + ahead as u64))
     }
 
     /// A planner's order for an edition of the gathers among these tasks.
@@ -257,7 +258,6 @@ impl Node {
         }
         let (id, bytes) =
             (PlanId::of(edition.content_hash(), &header.witnesses), edition.to_bytes());
-        self.cx.sync.take_plan(id);
         self.plans_mut().launch(id, edition, &bytes, header);
         self.cx.push_soon();
         self.settle();

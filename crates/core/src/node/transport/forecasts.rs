@@ -66,10 +66,8 @@ impl TransportMut<'_> {
 
     /// Takes up the forecast that is in use.
     pub fn expect_contacts(&mut self) {
-        let Context { fleet, forecast, sync, timetable, .. } = self.cx;
+        let Context { forecast, timetable, .. } = self.cx;
         *timetable = Timetable::of(forecast);
-        sync.note_roles(fleet);
-        sync.expect(fleet, forecast);
         self.neighbours.contacts.links.forget_surprises();
         self.pick_near_contacts();
     }

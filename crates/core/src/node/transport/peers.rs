@@ -1,7 +1,6 @@
 //! Sessions with the nodes in reach.
 
 use super::TransportMut;
-use crate::fleet::Role;
 use crate::ids::{NodeId, TaskId};
 use crate::io::Effect;
 use crate::ledger::clocks::Beacon;
@@ -12,7 +11,7 @@ use crate::node::context::kind_digest;
 use crate::node::neighbours::{Peer, SendQueue, Told};
 use crate::node::signals::Signal;
 use crate::policy::{Figure, Load};
-use crate::sync::{SyncMessage, is_scoped};
+use crate::sync::SyncMessage;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::wire::{Gauges, Message};
 
@@ -183,23 +182,12 @@ impl TransportMut<'_> {
             .and_modify(|peer| peer.taken = peer.taken.saturating_add(work));
     }
 
-    /// Sends the clocks of which the peer has no reading, or one that is many beats old. A
-    /// rover with a scope is spared those of distant rovers.
+    /// Sends the clocks of which the peer has no reading, or one that is many beats old.
     pub fn send_clocks(&mut self, to: NodeId) {
         let Some(peer) = self.neighbours.peers.get_mut(&to) else { return };
         let step_s = (CLOCK_BEATS * self.cx.pace.tempo() / SECOND) as u32;
-        let scoped =
-            self.cx.fleet.role(to) == Role::Rover && is_scoped(&self.cx.fleet, &self.cx.limits);
-        let scope = self.cx.sync.scope_of(to);
-        let concerns = |node| {
-            !scoped
-                || node == self.cx.me
-                || self.cx.fleet.contains(node) && self.cx.fleet.role(node) != Role::Rover
-                || scope.is_some_and(|scope| scope.follows(node))
-        };
         let is_dated = |it: &Beacon| it.start == self.cx.start || !self.cx.clocks.is_undated();
-        let beacons = self.cx.clocks.beacons(self.cx.now).filter(is_dated);
-        let mut beacons: Vec<_> = beacons.filter(|beacon| concerns(beacon.start.node)).collect();
+        let mut beacons = Vec::from_iter(self.cx.clocks.beacons(self.cx.now).filter(is_dated));
         beacons.retain(|beacon| {
             let (told, new) = (peer.clocks.get(&beacon.start), Told::of(beacon, self.cx.now));
             let news = told.is_none_or(|told| told.is_outdated_by(new, step_s));

@@ -23,7 +23,6 @@ pub struct Rest {
 
 impl TransportMut<'_> {
     pub fn push_in_time(&mut self) {
-        self.cx.sync.widen(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
         if self.cx.sync.has_unsent()
             && self.cx.is_due(self.cx.pace.push.ready_at(self.agenda.is_busy()))
         {

@@ -219,13 +219,12 @@ impl TransportMut<'_> {
     }
 
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
-        let Some(scope) = self.cx.sync.scope_of(peer) else { return false };
         // A pack's results all go to the same nodes, so its first stands for the rest.
         manifest.items.first().and_then(Item::lineage).is_some_and(|Lineage { task, .. }| {
             let witnesses = self.cx.ledger.header(task.plan).into_iter().flat_map(|h| &h.witnesses);
             let parties =
                 self.storage.addressees(self.cx, manifest).into_iter().chain(witnesses.copied());
-            scope.is_bystander(task.plan, parties.chain([manifest.id.start.node]))
+            self.cx.is_far_from(peer, parties.chain([manifest.id.start.node]))
         })
     }
 

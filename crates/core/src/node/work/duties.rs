@@ -55,9 +55,6 @@ impl WorkMut<'_> {
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let held = cell.holder() == Some(self.cx.me) && !self.plans.filed.is_stalled(plan);
             if !(held || self.cx.habits.flood && !cell.closed) {
-                if let Some(holder) = cell.holder() {
-                    self.cx.sync.follow(plan, holder);
-                }
                 updates.extend(ended(tasks));
                 continue;
             }

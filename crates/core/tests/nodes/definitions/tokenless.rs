@@ -4,7 +4,6 @@ use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order, SizeLimits};
 use corvid_core::ledger::clocks::CLAIM_MARGIN;
 use corvid_core::ledger::runs::Shared;
-use corvid_core::ledger::shard::Reach;
 use corvid_core::ledger::{Header, Shard};
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::record::Record;
@@ -160,21 +159,4 @@ fn a_group_runs_a_plan_of_release_0_4_0_without_its_tokens() {
     bench.restart(0, disk);
     bench.link_among(0..MINTER);
     assert!(bench.run_until(|it| !it.runs.is_empty()), "it needs its tokens");
-}
-
-#[test]
-#[should_panic(expected = "cancelled tasks run")]
-fn in_a_large_fleet_a_distant_keeper_of_their_inputs_runs_no_cancelled_tasks() {
-    let mut bench = Bench::in_a_large_fleet();
-    let def = PlanDef { blocks: survey(3 * HOUR).blocks, ..plan(5..7, Vec::new()) };
-    let plan = bench.submit(MINTER, &def);
-    let tasks = std::iter::once(0..TASKS).collect();
-    bench.command(MINTER, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
-    let mut disk = bench.hosts[MINTER].disk.clone();
-    disk.retain(|_, it| matches!(it, Record::Shard(key, _) if key.reach() == Reach::All));
-    bench.restart(2, disk);
-    bench.put(2, "raw/1", "one");
-    bench.link(2, 3);
-    assert!(bench.run_until(|it| it.now >= 47 * HOUR));
-    assert!(!bench.run_until(|it| !it.runs.is_empty()), "cancelled tasks run");
 }

@@ -13,17 +13,14 @@ mod resume_point;
 mod tests;
 mod writing;
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 pub use self::reading::{Bookmark, Reading, Report};
 pub use self::resume_point::ResumePoint;
 pub use self::writing::Deltas;
-use super::known::{Had, Known};
-use super::scope::Scope;
+use super::known::Known;
 use super::{Parcel, Sync, SyncMessage, ordering};
-use crate::ids::{NodeId, StartId};
+use crate::ids::StartId;
 use crate::ledger::Ledger;
 use crate::packed::Bytes;
 use crate::planted::Bug;
@@ -46,59 +43,30 @@ pub struct Leaf {
 
 /// What the reader of some delta has of this node's ledger. By default, nothing.
 #[derive(Clone, Debug, Default)]
-pub struct Mark(Had);
+pub struct Mark(u64);
 
 impl Sync {
-    /// `None` if this node takes everything.
-    pub fn scope(&self) -> Option<Box<Scope>> {
-        self.interest.as_ref().map(|interest| interest.scope.clone().into())
-    }
-
-    /// What a correspondent is sent until it has stated its scope.
-    pub fn least_scope(&self, peer: NodeId) -> Option<Box<Scope>> {
-        let alone = || [peer].into_iter().collect();
-        self.is_scoped()
-            .then(|| Scope { near: alone(), around: alone(), ..Scope::default() }.into())
-    }
-
-    /// Takes a correspondent for a neighbour, and what it has stated for a scope to serve.
-    pub fn correspond(&mut self, peer: NodeId, scope: Option<&Scope>) {
-        if let Some(interest) = &mut self.interest {
-            interest.meet(peer);
-            if let Some(scope) = scope {
-                interest.serve(scope);
-            }
-        }
-    }
-
-    /// The facts that a reader with this scope lacks, and what it has with them.
+    /// The facts that a reader lacks, and what it has with them.
     pub fn facts_since(
         &self,
         ledger: &Ledger,
-        Mark(had): &Mark,
-        scope: &Option<Box<Scope>>,
+        &Mark(had): &Mark,
         resume_point: Option<&ResumePoint>,
     ) -> (Vec<SyncMessage>, Mark) {
-        let mut keys = Vec::from_iter(had.changed(ledger, scope).into_iter().map(|(key, _)| key));
-        let has_old = had.version == 0 || had.scope.as_deref() != scope.as_deref();
-        if let Some(unchanged) = resume_point.filter(|_| has_old).map(|it| it.unchanged(ledger)) {
+        let mut keys = Vec::from_iter(ledger.changed_since(had).into_iter().map(|(key, _)| key));
+        if let Some(unchanged) = resume_point.filter(|_| had == 0).map(|it| it.unchanged(ledger)) {
             keys.retain(|key| unchanged.binary_search(key).is_err());
         }
-        let mut shards = Known::new(had.clone()).news(ledger, &keys);
+        let mut shards = Known::new(had).news(ledger, &keys);
         let cancels = ordering::cancels_among(&shards);
         ordering::arrange(&mut shards, cancels);
         let parcels = Parcel::cut_at(shards, self.limits.parcel_bytes);
         let facts = parcels.map(|parcel| SyncMessage::Facts { parcel, level: None }).collect();
-        (facts, Mark(Had { version: ledger.version(), scope: scope.clone().map(Arc::from) }))
+        (facts, Mark(ledger.version()))
     }
 
     /// Takes in a message of a delta whose turn has come, and gives what to write back.
-    pub fn read_mailed(
-        &mut self,
-        ledger: &mut Ledger,
-        peer: NodeId,
-        message: SyncMessage,
-    ) -> Vec<SyncMessage> {
+    pub fn read_mailed(&mut self, ledger: &mut Ledger, message: SyncMessage) -> Vec<SyncMessage> {
         let mut lacked = Vec::new();
         match message {
             // They have no source: their writer may have lost them since, and must hear of its own tokens.
@@ -124,7 +92,6 @@ impl Sync {
             }
             _ => {}
         }
-        self.correspond(peer, None);
         let parcels = Parcel::cut_at(lacked, self.limits.parcel_bytes);
         parcels.map(|parcel| SyncMessage::Facts { parcel, level: None }).collect()
     }

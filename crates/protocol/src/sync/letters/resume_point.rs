@@ -38,11 +38,8 @@ fn stretches(shards: &[Listed], stride: u64) -> impl Iterator<Item = ([u8; 8], &
 
 impl ResumePoint {
     pub fn of(ledger: &Ledger, delta: (StartId, u64), Mark(had): &Mark, dated: Millis) -> Self {
-        let (all, changed) = (ledger.changed_since(0), ledger.changed_since(had.version));
-        let was_had = |shard: &Listed| {
-            had.scope.as_ref().is_none_or(|scope| scope.names(shard.0))
-                && changed.binary_search(shard).is_err()
-        };
+        let (all, changed) = (ledger.changed_since(0), ledger.changed_since(*had));
+        let was_had = |shard: &Listed| changed.binary_search(shard).is_err();
         let stride = all.len().div_ceil(MOST_DIGESTS).max(1) as u64;
         let whole = stretches(&all, stride).filter(|(_, stretch)| stretch.iter().all(was_had));
         Self { delta, dated, stride, stretches: whole.map(|(digest, _)| digest).collect() }

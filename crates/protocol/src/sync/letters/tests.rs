@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use super::Leaf;
 use super::reading::MOST_EARLY_BYTES;
 use super::*;
-use crate::ids::{Hash, StartId};
+use crate::ids::{Hash, NodeId, StartId};
 use crate::packed::Bytes;
 use crate::wire::Message;
 
@@ -31,8 +31,8 @@ struct Pair {
 
 impl Pair {
     fn since(&self, (_, Mark(had)): (u64, Mark)) -> (Vec<Message>, Mark) {
-        let mark = Mark(Had { version: self.facts.len() as u64, scope: None });
-        (self.facts[had.version as usize..].into(), mark)
+        let mark = Mark(self.facts.len() as u64);
+        (self.facts[had as usize..].into(), mark)
     }
 
     fn cut(&mut self) {

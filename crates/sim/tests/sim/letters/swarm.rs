@@ -46,7 +46,7 @@ fn a_pack_with_one_copy_does_not_wait_behind_those_that_a_rover_has() {
 }
 
 #[test]
-fn a_reader_that_skips_deltas_is_held_to_the_scope_of_the_one_that_it_merged() {
+fn a_reader_that_skips_deltas_is_held_to_the_one_that_it_merged() {
     check(&[153, 180]);
 }
 

@@ -144,6 +144,6 @@ impl Inspector<'_> {
         self.node.lookup().is_nowhere(name)
             || is_released(self, name)
                 && self.copies(name).iter().all(|it| it.released)
-                && !self.node.plans.is_open_input(&self.node.cx, name, |_| true)
+                && !self.node.plans.is_open_input(&self.node.cx, name)
     }
 }

@@ -1,8 +1,8 @@
 //! Keeping the wait for sweeps on disk, or a keeper that restarts every night might never see its end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use crate::ids::{PackId, PlanId};
+use crate::ids::PackId;
 use crate::io::Write;
 use crate::node::storage::StorageMut;
 use crate::record::{Record, SavedTickets};
@@ -13,10 +13,6 @@ use crate::vault::PackSet;
 #[derive(Debug, Default)]
 pub struct Tickets {
     waiting: BTreeMap<Ticket, PackSet>,
-    /// The distant plans that this start has taken for the sake of released packs.
-    pub plans: BTreeSet<PlanId>,
-    /// Those that an earlier start took, and the last ticket that rests on them.
-    inherited: Option<(Ticket, Vec<PlanId>)>,
     /// That of the sweeps when the tickets were last written.
     stage: (u32, bool),
     /// The disk may have the ticket of a pack that has been held since.
@@ -48,16 +44,11 @@ impl StorageMut<'_> {
         self.storage.tickets.stage = self.cx.sync.sweeps.stage();
     }
 
-    /// A signature stands only for what is in the keeper's scope, so that is widened before any comes.
-    pub fn load_tickets(&mut self, SavedTickets { packs, plans }: &SavedTickets) {
-        let Tickets { waiting, inherited, .. } = &mut self.storage.tickets;
+    pub fn load_tickets(&mut self, SavedTickets { packs, .. }: &SavedTickets) {
+        let waiting = &mut self.storage.tickets.waiting;
         for (ticket, start, seqs) in packs.iter().cloned() {
             waiting.entry(ticket).or_default().insert_run(start, seqs);
         }
-        for &plan in plans {
-            self.cx.sync.take_plan(plan);
-        }
-        *inherited = waiting.keys().last().map(|&last| (last, plans.clone()));
     }
 
     /// Call in every step, once sweeps have been signed.
@@ -68,14 +59,11 @@ impl StorageMut<'_> {
             tickets.stage = sweeps.stage();
             // So an old disk deletes nothing before it has heard from another node.
             tickets.waiting.retain(|&ticket, _| !sweeps.has_passed(ticket));
-            tickets.inherited.take_if(|(ticket, _)| sweeps.has_passed(*ticket));
             let mut packs = Vec::new();
             for (&ticket, waiting) in &tickets.waiting {
                 packs.extend(waiting.runs().map(|(start, seqs)| (ticket, start, seqs)));
             }
-            let inherited = tickets.inherited.iter().flat_map(|(_, plans)| plans);
-            let plans = BTreeSet::from_iter(inherited.chain(&tickets.plans).copied());
-            let saved = SavedTickets { packs, plans: plans.into_iter().collect() };
+            let saved = SavedTickets { packs, plans: Vec::new() };
             self.cx.write(Write::Put(Record::Tickets(saved.into())));
         }
         if let Some(saved_sweeps) = self.cx.sync.sweeps.take_unsaved() {

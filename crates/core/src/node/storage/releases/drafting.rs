@@ -60,8 +60,6 @@ impl StorageMut<'_> {
     }
 
     pub fn publish_release(&mut self, exact: ExactRelease) {
-        // A rover's next release then covers distant packs too.
-        self.cx.sync.ferry();
         let whole = Shard::ExactRelease(Shared::new(exact.clone()));
         self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
         let shard = self.storage.releases.known.shard_for(exact);

@@ -151,10 +151,8 @@ fn may_be_rebuilt(cx: &Context) -> bool {
 }
 
 /// Whether rovers have brought it all that another lander lately knew.
-/// In a large fleet they bring a distant one's clock without its tokens.
 fn has_word_of_station(cx: &Context) -> bool {
     cx.now >= cx.fleet.silence / HEARSAY_SILENCE_SHARE
-        && !cx.sync.is_scoped()
         && other_stations(cx).any(|node| cx.clocks.silence(node, cx.now) < cx.now / 2)
 }
 

@@ -1,12 +1,12 @@
 //! Telling a correspondent what has arrived, and acting on what it tells.
 
-use crate::ids::{NodeId, PackId, StartId};
-use crate::io::mail::{Letter, MAX_LETTER_BYTES};
+use crate::ids::{NodeId, PackId};
+use crate::io::mail::Letter;
+use crate::io::mail::MAX_LETTER_BYTES;
 use crate::ledger::copies::PackCell;
 use crate::node::neighbours::{Correspondent, MOST_SHIPMENTS, Peer, ROUND};
 use crate::node::transport::TransportMut;
 use crate::policy::Load;
-use crate::sync::Scope;
 use crate::time::SECOND;
 use crate::wire::{Bulletin, Fate, Outcome, Vouch};
 
@@ -45,14 +45,13 @@ impl TransportMut<'_> {
         if correspondent.next_beacons <= now {
             (beacons, correspondent.next_beacons) = (MOST_BEACONS, now + ROUND / 2);
         }
-        (correspondent.is_bulletin_due, correspondent.growth) = (false, self.cx.sync.growth());
+        correspondent.is_bulletin_due = false;
         let bulletin = Bulletin {
             reports: correspondent.reading.reports(),
             asks: correspondent.shipments.begun().take(most).collect(),
             answers,
             load,
             gauges,
-            scope: self.cx.sync.scope(),
             beacons: self.cx.clocks.beacons(now).take(beacons).collect(),
             postmarks: self
                 .cx
@@ -63,9 +62,7 @@ impl TransportMut<'_> {
                 .collect(),
             vouches,
         };
-        // Only a scope has no bound, and to state none is to take everything.
-        let encoded = Some(bulletin.encode()).filter(|it| it.len() <= MAX_LETTER_BYTES * 2 / 3);
-        encoded.unwrap_or_else(|| Bulletin { scope: None, ..bulletin }.encode())
+        bulletin.encode()
     }
 
     /// Word of third copies is repeated whole, as often as a small share of the link allows.
@@ -107,7 +104,7 @@ impl TransportMut<'_> {
         correspondent.deltas.check_resume_point(&bulletin.reports);
 
         if is_new_start {
-            (correspondent.scope, correspondent.is_delta_due) = (None, true);
+            correspondent.is_delta_due = true;
             (correspondent.next_beacons, correspondent.next_vouches) = (0, 0);
         }
 
@@ -121,25 +118,11 @@ impl TransportMut<'_> {
             let age = self.cx.mission_time().saturating_sub(letter.written);
             meetings.gauges = now.checked_sub(age).map(|at| (bulletin.gauges, at));
         }
-        self.hear_scope(letter.writer, bulletin.scope);
         for (pack, fate) in bulletin.answers {
             self.hear_fate(from, pack, &fate, report.heard);
         }
         self.save_rests(from);
         self.review_room(from);
-    }
-
-    /// Tells whether the correspondent's deltas will have all of that scope from now on.
-    pub fn hear_scope(&mut self, writer: StartId, scope: Option<Box<Scope>>) -> bool {
-        self.cx.sync.correspond(writer.node, scope.as_deref());
-        let correspondent = self.correspondent(writer.node);
-        let is_latest = correspondent.latest.is_some_and(|(start, ..)| start == writer);
-        let is_old =
-            correspondent.scope.iter().zip(&scope).any(|(known, told)| known.exceeds(told));
-        if is_latest && !is_old && correspondent.scope != scope {
-            (correspondent.scope, correspondent.is_delta_due) = (scope, true);
-        }
-        is_latest
     }
 
     fn hear_fate(&mut self, from: NodeId, pack: PackId, fate: &Fate, heard: u64) {

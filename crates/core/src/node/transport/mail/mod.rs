@@ -45,7 +45,6 @@ impl TransportMut<'_> {
         let (since, send_queue) = (self.cx.now, SendQueue::expecting(rate));
         self.neighbours.passes.insert(to, Peer { since, send_queue, ..Peer::default() });
         self.neighbours.contacts.meet(to, since);
-        self.cx.sync.correspond(to, None);
         let correspondent = self.correspondent(to);
         (correspondent.next_round, correspondent.next_beacons) = (0, 0);
         correspondent.shipments.doubt_all();

@@ -36,8 +36,7 @@ impl TransportMut<'_> {
         self.overtake(to, rate);
 
         let correspondent = &self.neighbours.correspondents[&to];
-        if (correspondent.is_bulletin_due || correspondent.growth != self.cx.sync.growth())
-            && self.cx.is_due(correspondent.bulletin_ration.ready_at())
+        if correspondent.is_bulletin_due && self.cx.is_due(correspondent.bulletin_ration.ready_at())
         {
             let bulletin = self.write_bulletin(to);
             self.correspondent(to).bulletin_ration.spend(now, bulletin.len(), rate);
@@ -139,12 +138,9 @@ impl TransportMut<'_> {
     fn delta_since(&self, to: NodeId, mark: &Mark) -> (Vec<Message>, Mark) {
         let (correspondent, sync) = (&self.neighbours.correspondents[&to], &self.cx.sync);
         let start = correspondent.latest.map(|(start, ..)| start);
-        let scope = &self.neighbours.scope_of(self.cx, to);
         let resume_point = correspondent.deltas.resume_point.as_ref();
-        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope, resume_point);
-        // A signature stands for all that is in the signer's scope, so each side must know the other's.
-        if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
-            messages.extend(sync.scope().map(SyncMessage::Widen));
+        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, resume_point);
+        if !sync.sweeps.known().is_empty() {
             messages.push(SyncMessage::Sweeps(sync.sweeps.known().news_for(&Default::default())));
         }
         messages.extend(start.map(SyncMessage::WrittenFor));

@@ -32,10 +32,11 @@ impl WorkMut<'_> {
     }
 
     /// Whether a host that has not tried the task is likely to. Only the token of a choosy task is
-    /// sent to one that is too far away to be heard of.
+    /// sent to one that is in another basin.
     fn awaits_another_host(&self, block: &Block, cell: &TaskCell) -> bool {
         let demand = block.demand(&self.cx.fleet);
         let is_choosy = demand.is_choosy();
+        let met = || self.neighbours.peers.keys().copied().chain([self.cx.me]);
         let has_failed = |host| cell.failures().any(|run| run.id.start.node == host);
         // Lost runs cast no doubt on their nodes, so a group that is cut off has no attempts to save.
         let were_lost = cell.failures().all(|run| run.cause() == Some(Cause::Lost));
@@ -46,7 +47,7 @@ impl WorkMut<'_> {
         self.cx.hosts(demand).any(|host| {
             !has_failed(host)
                 && !cell.has_had_say(host, block.verify)
-                && (is_choosy || self.cx.sync.hears_of(host))
+                && (is_choosy || !self.cx.is_far_from(host, met()))
                 && !is_given_up(host)
                 && !self.trouble(host, block).is_some_and(Trouble::is_lack_of_program)
         })
