@@ -29,6 +29,8 @@ pub struct SizeLimits {
     pub turn_names: usize,
     /// So many packs of a backlog are woken, or considered for a peer, at a time.
     pub backlog_packs: usize,
+    /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
+    pub offer_packs: usize,
     /// About so many held tasks are reviewed in one step, which takes a tenth of a second at most.
     pub step_tasks: u32,
     /// Finished work leaves memory once its plan is this old.
@@ -48,6 +50,7 @@ impl SizeLimits {
         turn_items: 2_000,
         turn_names: 5_000,
         backlog_packs: 256,
+        offer_packs: 2_048,
         step_tasks: 50_000,
         filed_after: 2 * SOL,
         repeats_ahead: 7 * SOL,

@@ -372,6 +372,7 @@ fn small_limits(dice: &mut Dice) -> SizeLimits {
         turn_items: dice.pick(&[1, 10]),
         turn_names: dice.pick(&[2, 20]),
         backlog_packs: dice.pick(&[2, 8]),
+        offer_packs: 16,
         step_tasks: dice.pick(&[3, 100]),
         filed_after: MINUTE,
         repeats_ahead: MINUTE,

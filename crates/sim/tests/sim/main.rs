@@ -25,6 +25,7 @@ mod kinds;
 mod letters;
 mod many_plans;
 mod needs;
+mod offers;
 mod outlook;
 mod outputs;
 mod overdue;

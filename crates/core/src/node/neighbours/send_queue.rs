@@ -12,8 +12,6 @@ use crate::policy::Load;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::{Holding, Outcome};
 
-/// The most packs in one offer, which then takes a second or two at 250 kbit/s.
-const OFFER_PACKS: usize = 2048;
 /// A queue shorter than this is about to run out.
 const SHORT_QUEUE: usize = 64;
 /// How long it is remembered that the peer took a pack as cache.
@@ -29,6 +27,8 @@ pub struct SendQueue {
     offers: VecDeque<(Millis, Vec<(PackId, u64)>)>,
     /// By rank. The policy is asked again when a pack's turn comes.
     queue: BTreeSet<(u64, PackId)>,
+    /// Those that no offer has had room for yet, by rank.
+    unasked: BTreeSet<(u64, PackId)>,
     /// Packs to consider before more are sent.
     pending: Vec<PackId>,
     /// The packs that the peer has put off, each with when it may be offered again.
@@ -154,12 +154,16 @@ impl SendQueue {
     /// The packs that are on their way, or in line to be.
     pub fn workload(&self) -> impl Iterator<Item = PackId> {
         let offered = self.offers.iter().flat_map(|(_, packs)| packs).map(|&(pack, _)| pack);
-        offered.chain(self.queue.iter().map(|&(_, pack)| pack)).chain(self.window.packs())
+        let in_line = self.queue.iter().chain(&self.unasked).map(|&(_, pack)| pack);
+        offered.chain(in_line).chain(self.window.packs())
     }
 
     /// Whether it has considered all that it was given, and has little left to send.
     pub fn is_running_out(&self) -> bool {
-        self.pending.is_empty() && self.offers.is_empty() && self.queue.len() < SHORT_QUEUE
+        self.pending.is_empty()
+            && self.unasked.is_empty()
+            && self.offers.is_empty()
+            && self.queue.len() < SHORT_QUEUE
     }
 
     /// Whether it has nothing in line, and nothing left to consider.
@@ -168,7 +172,17 @@ impl SendQueue {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.scanned || !self.pending.is_empty() || self.wants_backlog() || self.can_consign()
+        !self.scanned
+            || !self.pending.is_empty()
+            || self.is_offer_due()
+            || self.wants_backlog()
+            || self.can_consign()
+    }
+
+    /// Whether the last offer is answered, and few packs in line go before the next one's first.
+    fn is_offer_due(&self) -> bool {
+        let is_next = |first| self.queue.range(..first).nth(SHORT_QUEUE).is_none();
+        self.offers.is_empty() && self.unasked.first().copied().is_some_and(is_next)
     }
 
     pub fn wants_backlog(&self) -> bool {
@@ -192,26 +206,36 @@ impl SendQueue {
     }
 
     /// The packs to consider, and whether every pressing one must be too.
-    pub fn take_pending(&mut self) -> (Vec<PackId>, bool) {
+    pub fn take_pending(&mut self, offer_packs: usize) -> (Vec<PackId>, bool) {
         let scans = !std::mem::replace(&mut self.scanned, true);
         if scans {
             self.queue.clear();
+            self.unasked.clear();
+        }
+        if self.is_offer_due() {
+            let lot = std::iter::from_fn(|| self.unasked.pop_first()).take(offer_packs);
+            self.pending.extend(lot.map(|(_, pack)| pack));
         }
         (std::mem::take(&mut self.pending), scans)
     }
 
     /// Queues the ranked packs, but for those that the peer must first be asked about.
-    pub fn enqueue(&mut self, mut ranked: Vec<(u64, PackId)>, now: Millis) -> Vec<PackId> {
+    pub fn enqueue(
+        &mut self,
+        mut ranked: Vec<(u64, PackId)>,
+        offer_packs: usize,
+        now: Millis,
+    ) -> Vec<PackId> {
         ranked.sort_unstable();
         let mut unknown = Vec::new();
         for (rank, pack) in ranked {
             match self.stock.entry(pack) {
                 Entry::Occupied(_) => _ = self.queue.insert((rank, pack)),
-                Entry::Vacant(slot) if unknown.len() < OFFER_PACKS => {
+                Entry::Vacant(slot) if unknown.len() < offer_packs => {
                     slot.insert(Stock::Asked);
                     unknown.push((pack, rank));
                 }
-                Entry::Vacant(_) => {}
+                Entry::Vacant(_) => _ = self.unasked.insert((rank, pack)),
             }
         }
         unknown.sort_unstable();

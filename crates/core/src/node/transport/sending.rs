@@ -172,7 +172,7 @@ impl TransportMut<'_> {
     fn offer(&mut self, to: NodeId) {
         let peer = self.neighbours.peers.get_mut(&to).or(self.neighbours.passes.get_mut(&to));
         let Some(peer) = peer else { return };
-        let (mut packs, scans) = peer.send_queue.take_pending();
+        let (mut packs, scans) = peer.send_queue.take_pending(self.cx.limits.offer_packs);
         if scans {
             let sample = self.cx.limits.backlog_packs.div_ceil(SAMPLE_SHARE);
             packs.extend(self.neighbours.scans.pressing_for(to, sample));
@@ -207,7 +207,7 @@ impl TransportMut<'_> {
         if is_last_lot || count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
             send_queue.allow_backlog(0);
         }
-        let unknown = send_queue.enqueue(ranked, self.cx.now);
+        let unknown = send_queue.enqueue(ranked, self.cx.limits.offer_packs, self.cx.now);
         if unknown.is_empty() {
             return;
         }
