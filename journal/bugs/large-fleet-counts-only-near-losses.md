@@ -10,4 +10,4 @@ A tester that is a model read it. In a fleet of over 128 nodes, `retire` and `no
 
 **Cost.** `nodes` makes a second call once a node is retired.
 
-**Still open.** `known_issue_a_large_fleet_counts_the_losses_of_a_distant_basin` in crates/sim/tests/sim/afar.rs is expected to fail.
+**Later,** [every fact went to every node](../decisions/every-fact-to-every-node.md), so the count is whole, and the mark and its tests are gone. `a_large_fleet_counts_the_losses_of_a_distant_basin` in crates/sim/tests/sim/afar.rs failed until then.

@@ -12,6 +12,5 @@ A model read it in the fix of [plan-without-tokens](plan-without-tokens.md).
 
 **Cost.** Those cancels are sent twice.
 
-**What is left.** Above 128 nodes, a node that does not follow a plan gets its definition and never its cells. If it has the inputs, and is cut off from all
-followers for the fleet's `silence`, it runs cancelled tasks. A fix would send every cancel to every node, and was not tried.
-`in_a_large_fleet_a_distant_keeper_of_their_inputs_runs_no_cancelled_tasks` is expected to fail.
+**Above 128 nodes,** a node that did not follow a plan got its definition and never its cells, so it still ran cancelled tasks. [Every fact now goes to every node.](../decisions/every-fact-to-every-node.md)
+`a_far_node_that_is_cut_off_for_days_runs_no_task_that_was_cancelled_before` in crates/sim/tests/sim/basins/topologies.rs fails on 0.7.0.

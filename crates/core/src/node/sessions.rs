@@ -114,7 +114,11 @@ impl Node {
                     cell,
                 )
             }
-            Message::Piece(piece) => self.storage_mut().hear_manifest_piece(piece),
+            Message::Piece(piece) => {
+                self.storage_mut().hear_manifest_piece(piece);
+                self.cx.send(from, Message::PieceHeard);
+            }
+            Message::PieceHeard => self.transport_mut().piece_heard(from),
             Message::Entrust { pack, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(pack, from, &holders);
                 self.storage_mut().entrusted(

@@ -148,16 +148,3 @@ fn nobody_waits_for_what_reads_a_frame_that_rotted_before_it_was_saved() {
     basin.put("r1", "raw/1", "frame");
     basin.run("r1", "wait second --timeout 2m").exits(0);
 }
-
-#[test]
-fn a_node_of_a_large_fleet_says_that_it_may_not_know_of_all_losses() {
-    let basin = Basin::of(1);
-    let node = |name, role| {
-        format!("\n[[node]]\nname = '{name}'\nrole = '{role}'\nstorage = '1 GB'\nslots = 1\n")
-    };
-    basin.upgrade("r1", |fleet| fleet + &node("l{1..4}", "lander"));
-    assert!(!basin.run("r1", "retire l1").exits(0).mentions("distant basins"));
-    basin.upgrade("r1", |fleet| fleet + &node("r{2..130}", "rover"));
-    basin.run("r1", "retire r130").exits(0).says("distant basins");
-    basin.run("r1", "nodes --stale").exits(0).says("distant basins");
-}

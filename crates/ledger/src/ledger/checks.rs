@@ -249,14 +249,6 @@ impl Card {
             sheet.difference = sheet.difference.take().filter(|_| sheet.has_differed());
         }
     }
-
-    pub(super) fn most_bytes(&self) -> usize {
-        let sheet = |(kind, it): (&String, &Sheet)| {
-            let text = kind.len() + it.difference.as_ref().map_or(0, String::len);
-            text + (it.tallies.len() + 1) * size_of::<Tally>()
-        };
-        self.kinds.iter().map(sheet).sum()
-    }
 }
 
 impl Ledger {

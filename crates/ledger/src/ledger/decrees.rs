@@ -65,11 +65,6 @@ impl Release {
         self.horizon.get(&pack.start).is_some_and(|&packs| pack.seq < packs)
     }
 
-    pub fn most_bytes(&self) -> usize {
-        let prefixes: usize = self.prefixes.iter().map(|prefix| prefix.len() + 2).sum();
-        prefixes + size_of_val(&*self.names) + self.horizon.len() * size_of::<(StartId, u32)>()
-    }
-
     /// What a later horizon adds to this one, unless it lacks something of it.
     pub fn advance_to(&self, later: &Horizon) -> Option<Horizon> {
         let is_within =
@@ -96,10 +91,6 @@ impl ExactRelease {
     pub fn had_heard_of(&self, pack: PackId) -> bool {
         !self.unheard.iter().any(|&[first, last]| (first..=last).contains(&pack))
     }
-
-    pub fn most_bytes(&self) -> usize {
-        self.release.most_bytes() + size_of_val(&*self.unheard)
-    }
 }
 
 /// All the names that there will ever be under a prefix.
@@ -121,10 +112,6 @@ impl Seal {
 
     pub fn count(&self) -> u32 {
         self.count
-    }
-
-    pub fn packed_bytes(&self) -> usize {
-        self.packed.len()
     }
 
     /// Sorted. `None` if a peer sent a list that cannot be read.

@@ -111,13 +111,6 @@ impl Deeds {
         let fits = |it: &Deed| it.author.len() <= MAX_AUTHOR_BYTES && it.runs.len() <= MOST_RUNS;
         self.0.len() <= MOST_DEEDS + 1 && self.0.iter().all(fits)
     }
-
-    pub fn most_bytes(&self) -> usize {
-        self.0
-            .iter()
-            .map(|it| it.author.len() + size_of_val(&*it.runs) + size_of::<[u64; 4]>())
-            .sum()
-    }
 }
 
 impl Lattice for Deeds {

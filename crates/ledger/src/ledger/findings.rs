@@ -157,11 +157,6 @@ impl Findings {
         }
         pieces
     }
-
-    /// An estimate of its encoded size.
-    pub fn most_bytes(&self) -> usize {
-        self.0.values().map(|runs| size_of::<PlanId>() + 4 * runs.len()).sum()
-    }
 }
 
 #[cfg(test)]

@@ -80,11 +80,6 @@ impl Handover {
             next
         })
     }
-
-    /// An estimate of its encoded size.
-    pub fn most_bytes(&self) -> usize {
-        size_of::<PlanId>() * self.plans.len() + 3 * (self.rounds[0].len() + self.rounds[1].len())
-    }
 }
 
 impl Ledger {

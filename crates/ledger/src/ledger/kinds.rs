@@ -15,11 +15,11 @@ use super::estimates::Estimates;
 use super::handover::Handover;
 use super::lost::Sought;
 use super::pins::{PageId, PinPage};
-use super::posts::{Post, Posts};
+use super::posts::Posts;
 use super::rolls::{Audience, Forgotten, FoundPages, LostPages, Roll, Stems};
 use super::runs::{Runs, Shared};
 use super::saved::SavedPacks;
-use super::shard::{BatchId, CELL_BYTES, Content, RUN_BYTES, Rank, SMALL_BYTES, SeriesId};
+use super::shard::{BatchId, Content, KEY_BYTES, Rank, SeriesId};
 use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
@@ -33,10 +33,10 @@ use super::values::{Header, Latest, Part, Profile, Troubles, Wants};
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
 use crate::plan::StandingId;
 
-/// A row is `Variant(value: Type), most bytes, [keys];`, and each of its keys is
+/// A row is `Variant(value: Type), [keys];`, and each of its keys is
 /// `Variant(fields) if the value fits => rank`.
 macro_rules! shard_kinds {
-    ($($kind:ident($value:ident: $content:ty), $bytes:expr, [$(
+    ($($kind:ident($value:ident: $content:ty), [$(
         $(#[$doc:meta])*
         $key:ident $(($($field:ident: $part:ty),+))? $(if $fits:expr)? => $rank:expr
     ),+ $(,)?];)+) => {
@@ -76,7 +76,7 @@ macro_rules! shard_kinds {
             /// An estimate of its encoded size, as if no two runs shared a cell.
             pub fn most_bytes(&self) -> usize {
                 match self {
-                    $(Self::$kind($value) => $bytes,)+
+                    $(Self::$kind($value) => KEY_BYTES + Content::most_bytes($value),)+
                 }
             }
 
@@ -125,36 +125,36 @@ macro_rules! shard_kinds {
 
 // The place of a row, and of a key, is its tag on disk and on the wire. New ones go at the end.
 shard_kinds! {
-    Header(header: Shared<Header>), SMALL_BYTES, [
+    Header(header: Shared<Header>), [
         Header(plan: PlanId) if !header.homes.is_empty() => Rank::Definition,
     ];
-    Tasks(runs: Arc<Runs<TaskCell>>), runs.len() * (RUN_BYTES + CELL_BYTES), [
+    Tasks(runs: Arc<Runs<TaskCell>>), [
         Tasks(batch: BatchId) if is_inside(runs.span(), batch.tasks())
             => Rank::Ordinary,
     ];
-    Packs(runs: Arc<Runs<PackCell>>), runs.len() * (RUN_BYTES + CELL_BYTES), [
+    Packs(runs: Arc<Runs<PackCell>>), [
         Packs(series: SeriesId) if is_inside(runs.span(), series.packs())
             => Rank::Ordinary,
     ];
-    Wants(wants: Shared<Wants>), SMALL_BYTES, [
+    Wants(wants: Shared<Wants>), [
         Wants(node: NodeId) => Rank::Ordinary,
     ];
-    Profile(profile: Shared<Latest<Profile>>), SMALL_BYTES, [
+    Profile(profile: Shared<Latest<Profile>>), [
         Profile(node: NodeId) => Rank::Ordinary,
     ];
-    Retired(retired: Shared<Retired>), SMALL_BYTES, [
+    Retired(retired: Shared<Retired>), [
         Retired => Rank::Ordinary,
     ];
-    ExactRelease(release: Shared<ExactRelease>), SMALL_BYTES + release.most_bytes(), [
+    ExactRelease(release: Shared<ExactRelease>), [
         Release(id: ReleaseId) => Rank::Last,
     ];
-    Seal(seal: Shared<Seal>), SMALL_BYTES + seal.packed_bytes(), [
+    Seal(seal: Shared<Seal>), [
         /// By its prefix.
         Seal(prefix: NameKey) => Rank::Ordinary,
         /// By its digest: the names that a seal left out, and the one that replaced it lists.
         Omitted(digest: [u8; 8]) => Rank::Ordinary,
     ];
-    Part(part: Shared<Part>), SMALL_BYTES, [
+    Part(part: Shared<Part>), [
         /// A numbered [`Part`] of a forecast.
         Forecast(edition: Edition, number: u32) => Rank::Ordinary,
         /// A numbered [`Part`] of an operator's file.
@@ -162,104 +162,104 @@ shard_kinds! {
         /// A numbered [`Part`] of a plan.
         Part(definition: Definition, number: u32) => Rank::Definition,
     ];
-    Forgotten(forgotten: Shared<Forgotten>), SMALL_BYTES, [
+    Forgotten(forgotten: Shared<Forgotten>), [
         Forgotten(series: SeriesId) => Rank::Ordinary,
     ];
-    Stems(stems: Shared<Stems>), stems.0.iter().map(|stem| stem.len() + 1).sum(), [
+    Stems(stems: Shared<Stems>), [
         /// By the node on which the data was put.
         Stems(maker: NodeId) => Rank::Ordinary,
     ];
-    Roll(roll: Shared<Roll>), roll.names().map(|name| name.len() + CELL_BYTES).sum(), [
+    Roll(roll: Shared<Roll>), [
         Roll(pack: PackId, audience: Audience)
             => Rank::Ordinary,
     ];
-    Takeovers(takeovers: Shared<Takeovers>), SMALL_BYTES, [
+    Takeovers(takeovers: Shared<Takeovers>), [
         Takeovers(plan: PlanId) => Rank::Ordinary,
     ];
-    Terms(terms: Shared<Terms>), SMALL_BYTES + terms.most_bytes(), [
+    Terms(terms: Shared<Terms>), [
         Terms(panel: PanelId) => Rank::Last,
     ];
-    Answer(answer: Shared<Answer>), SMALL_BYTES + answer.most_bytes(), [
+    Answer(answer: Shared<Answer>), [
         /// By the node that gave it.
         Answer(panel: PanelId, by: NodeId) if answer.by.node == by => Rank::Last,
     ];
-    Troubles(troubles: Shared<Troubles>), SMALL_BYTES, [
+    Troubles(troubles: Shared<Troubles>), [
         Troubles(node: NodeId) => Rank::Ordinary,
     ];
-    Estimates(estimates: Shared<Estimates>), SMALL_BYTES, [
+    Estimates(estimates: Shared<Estimates>), [
         Estimates => Rank::Ordinary,
     ];
-    Late(late: Shared<Late>), SMALL_BYTES, [
+    Late(late: Shared<Late>), [
         Late(plan: PlanId) => Rank::Ordinary,
     ];
-    StandingOrders(orders: Shared<StandingOrders>), SMALL_BYTES + orders.range_count() * CELL_BYTES, [
+    StandingOrders(orders: Shared<StandingOrders>), [
         StandingOrders(standing: StandingId) => Rank::Ordinary,
     ];
-    Throttles(throttles: Shared<Throttles>), SMALL_BYTES + throttles.0.len() * CELL_BYTES, [
+    Throttles(throttles: Shared<Throttles>), [
         /// By the node whose slots they lower.
         Throttles(node: NodeId) => Rank::Ordinary,
     ];
-    PinPage(page: Shared<PinPage>), page.most_bytes(), [
+    PinPage(page: Shared<PinPage>), [
         /// By the node that is to keep the datasets.
         PinPage(node: NodeId, id: PageId) => Rank::Bulky,
     ];
-    Twins(twins: Shared<Twins>), SMALL_BYTES + twins.0.len() * CELL_BYTES, [
+    Twins(twins: Shared<Twins>), [
         /// With the plan that their results are compared with.
         Twins(batch: BatchId, other: PlanId) => Rank::Ordinary,
     ];
-    Posts(posts: Shared<Posts>), SMALL_BYTES + posts.0.len() * size_of::<(u32, Post)>(), [
+    Posts(posts: Shared<Posts>), [
         Posts(batch: BatchId) => Rank::Ordinary,
     ];
-    Destroyed(destroyed: Shared<Retired>), SMALL_BYTES, [
+    Destroyed(destroyed: Shared<Retired>), [
         /// The retired nodes whose disks an operator has declared to be gone.
         Destroyed => Rank::Ordinary,
     ];
-    Handover(handover: Shared<Handover>), SMALL_BYTES + handover.most_bytes(), [
+    Handover(handover: Shared<Handover>), [
         Handover => Rank::Ordinary,
     ];
-    Unmet(unmet: Shared<Latest<Unmet>>), SMALL_BYTES, [
+    Unmet(unmet: Shared<Latest<Unmet>>), [
         Unmet(node: NodeId, page: PageId) => Rank::Ordinary,
     ];
-    LastHold(last: Shared<Latest<()>>), CELL_BYTES, [
+    LastHold(last: Shared<Latest<()>>), [
         /// The number of the last pin or retry that was given on this node.
         HoldsAnnounced(by: NodeId) => Rank::First,
         /// The same, where all of them have arrived.
         HoldsTold(by: NodeId) => Rank::Last,
     ];
-    LostPages(lost: Shared<LostPages>), SMALL_BYTES + lost.value.len() * size_of::<PackId>(), [
+    LostPages(lost: Shared<LostPages>), [
         LostPages(asker: NodeId) => Rank::Bulky,
     ];
-    FoundPages(found: Shared<FoundPages>), found.value.iter().map(|it| it.1.most_bytes()).sum(), [
+    FoundPages(found: Shared<FoundPages>), [
         FoundPages(asker: NodeId) => Rank::Bulky,
     ];
-    Sought(sought: Shared<Sought>), sought.0.keys().map(|name| name.len() + CELL_BYTES).sum(), [
+    Sought(sought: Shared<Sought>), [
         /// By the node that lost the pack.
         Sought(pack: PackId, by: NodeId) => Rank::Ordinary,
     ];
-    Ranked(list: Shared<Wants>), SMALL_BYTES + list.value.len() * size_of::<NameKey>(), [
+    Ranked(list: Shared<Wants>), [
         /// The names that a node asks for at one priority.
         Ranked(node: NodeId, priority: u8) => Rank::Ordinary,
     ];
-    Deeds(deeds: Shared<Deeds>), CELL_BYTES + deeds.most_bytes(), [
+    Deeds(deeds: Shared<Deeds>), [
         /// By a plan, or by the id of a standing plan.
         Deeds(plan: PlanId) if deeds.is_within_limits() => Rank::Ordinary,
     ];
-    Saved(saved: Shared<SavedPacks>), CELL_BYTES + saved.seqs().count() * RUN_BYTES, [
+    Saved(saved: Shared<SavedPacks>), [
         /// By the start that made the packs.
         Saved(start: StartId) => Rank::Ordinary,
     ];
-    OldChecks(card: Shared<Latest<OldCard>>), SMALL_BYTES, [
+    OldChecks(card: Shared<Latest<OldCard>>), [
         /// Disk format 1.8 wrote this and the next, and only its migration reads them.
         OldChecks(node: NodeId) if false => Rank::Ordinary,
     ];
-    OldTrust(trust: Shared<OldTrust>), SMALL_BYTES, [
+    OldTrust(trust: Shared<OldTrust>), [
         OldTrust(node: NodeId) if false => Rank::Ordinary,
     ];
-    Checks(card: Shared<Latest<Card>>), SMALL_BYTES + card.value.most_bytes(), [
+    Checks(card: Shared<Latest<Card>>), [
         /// By the node that made them.
         Checks(node: NodeId) => Rank::Ordinary,
     ];
-    Trust(trust: Shared<Trust>), SMALL_BYTES, [
+    Trust(trust: Shared<Trust>), [
         Trust(node: NodeId) => Rank::Ordinary,
     ];
 }

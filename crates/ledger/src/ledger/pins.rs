@@ -41,12 +41,6 @@ impl Lattice for PinPage {
     }
 }
 
-impl PinPage {
-    pub fn most_bytes(&self) -> usize {
-        self.0.len() * size_of::<(NameKey, Tally)>()
-    }
-}
-
 /// What one node's pages say together.
 #[derive(Debug, Default)]
 pub(super) struct Index {

@@ -41,13 +41,15 @@ pub struct Shared<T>(Arc<Digested<T>>);
 #[repr(C)]
 struct Digested<T> {
     digest: u64,
+    length: usize,
     value: T,
 }
 
 impl<T: Lattice> Shared<T> {
     pub fn new(value: T) -> Self {
-        let (digest, recurring) = (digest_of(&value), value.recurs_in());
-        let make = || Self(Arc::new(Digested { digest, value }));
+        let ((digest, length), recurring) =
+            (crate::ids::digest_and_length_of(&value), value.recurs_in());
+        let make = || Self(Arc::new(Digested { digest, length, value }));
         match recurring {
             Some(known) => known.with(|known| known.get_or(digest, make)),
             None => make(),
@@ -58,6 +60,11 @@ impl<T: Lattice> Shared<T> {
 impl<T> Shared<T> {
     pub fn digest(&self) -> u64 {
         self.0.digest
+    }
+
+    /// The length of its plain encoding.
+    pub fn plain_bytes(&self) -> usize {
+        self.0.length
     }
 }
 

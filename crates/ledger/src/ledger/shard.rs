@@ -11,10 +11,13 @@ use crate::ids::{PackId, PlanId, StartId, TaskId};
 pub const BATCH_TASKS: u32 = 2048;
 pub const SERIES_PACKS: u32 = 128;
 
-/// Estimates of encoded sizes.
-pub const RUN_BYTES: usize = 1;
-pub const CELL_BYTES: usize = 10;
-pub const SMALL_BYTES: usize = 200;
+/// About what a shard's key takes in a message.
+pub const KEY_BYTES: usize = 20;
+
+/// About what a cell takes in a message, where it has much in common with those around it.
+pub fn cell_bytes<C>(cell: &Shared<C>) -> usize {
+    (cell.plain_bytes() / 8).max(10)
+}
 
 /// [`BATCH_TASKS`] consecutive tasks of a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,6 +82,7 @@ pub enum Rank {
 
 /// What a shard can hold. [`Shard`](super::Shard) describes the methods.
 pub(super) trait Content: Sized {
+    fn most_bytes(&self) -> usize;
     fn digest(&self) -> u64;
     fn news_in(&self, other: &Self) -> Option<Self>;
     fn overlay(&mut self, news: &Self);
@@ -88,6 +92,10 @@ pub(super) trait Content: Sized {
 
 /// One value, which travels whole.
 impl<T: Lattice> Content for Shared<T> {
+    fn most_bytes(&self) -> usize {
+        self.plain_bytes()
+    }
+
     fn digest(&self) -> u64 {
         Shared::digest(self)
     }
@@ -111,6 +119,10 @@ impl<T: Lattice> Content for Shared<T> {
 
 /// Numbered cells, of which only those that changed travel.
 impl<C: Lattice> Content for Arc<Runs<C>> {
+    fn most_bytes(&self) -> usize {
+        self.iter().map(|(_, cell)| 1 + cell_bytes(cell)).sum()
+    }
+
     fn digest(&self) -> u64 {
         Runs::digest(self)
     }

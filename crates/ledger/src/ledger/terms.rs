@@ -120,12 +120,6 @@ impl Lattice for Answer {
     }
 }
 
-impl Answer {
-    pub fn most_bytes(&self) -> usize {
-        self.testimony.as_ref().map_or(0, |told| told.findings.most_bytes())
-    }
-}
-
 pub fn majority(seats: usize) -> usize {
     seats / 2 + 1
 }
@@ -182,10 +176,6 @@ impl Term {
 impl Terms {
     pub fn of(witnesses: Vec<NodeId>) -> Self {
         Self { witnesses, ..Self::default() }
-    }
-
-    pub fn most_bytes(&self) -> usize {
-        self.base.as_ref().map_or(0, |base| base.findings.most_bytes())
     }
 
     pub fn opened(&self) -> Option<&Term> {

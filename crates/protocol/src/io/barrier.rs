@@ -203,9 +203,14 @@ impl<T> Barrier<T> {
             Message::Clocks(_)
             | Message::Status { .. }
             | Message::Handed(_)
+            | Message::PieceHeard
             | Message::Receipt { outcome: Outcome::NoRoom | Outcome::NotNow, .. }
             | Message::Sync(
-                SyncMessage::Compared | SyncMessage::Pull(_) | SyncMessage::Sweeps(_),
+                SyncMessage::Compared
+                | SyncMessage::Pull(_)
+                | SyncMessage::Sweeps(_)
+                | SyncMessage::Ping
+                | SyncMessage::Pong,
             ) => 0,
             Message::Sync(SyncMessage::Compare(parcel) | SyncMessage::Facts { parcel, .. }) => {
                 parcel.shards().iter().map(|&(key, _)| self.step_of_shard(key)).max().unwrap_or(0)

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::ledger::runs::{Lattice, Runs};
-use crate::ledger::shard::CELL_BYTES;
+use crate::ledger::shard::cell_bytes;
 use crate::ledger::{Shard, ShardKey};
 use crate::limits::SizeLimits;
 
@@ -34,7 +34,10 @@ impl Parcel {
 
 fn count_that_fit(shards: &[(ShardKey, Shard)], size: usize) -> usize {
     fn shared<C: Lattice>(runs: &Runs<C>, seen: &mut FxHashSet<u64>) -> usize {
-        runs.iter().filter(|(_, cell)| !seen.insert(cell.digest())).count()
+        runs.iter()
+            .filter(|(_, cell)| !seen.insert(cell.digest()))
+            .map(|(_, cell)| cell_bytes(cell))
+            .sum()
     }
     let (mut seen, mut bytes) = (FxHashSet::default(), 0);
     let fills = |(_, shard): &(ShardKey, Shard)| {
@@ -43,7 +46,7 @@ fn count_that_fit(shards: &[(ShardKey, Shard)], size: usize) -> usize {
             Shard::Packs(runs) => shared(runs, &mut seen),
             _ => 0,
         };
-        bytes += shard.most_bytes() - repeats * CELL_BYTES;
+        bytes += shard.most_bytes() - repeats;
         bytes >= size
     };
     shards.iter().position(fills).map_or(shards.len(), |last| last + 1)

@@ -7,10 +7,11 @@ use std::iter::repeat;
 use super::known::Known;
 use super::listing::{Choice, Listing, send_summary, summarise};
 use super::narrowing::Narrowing;
-use super::parts::{self, Pulls};
+use super::pacing::Pacer;
+use super::parts::Pulls;
 use super::sweeps::SweepSet;
 use super::withheld::Withheld;
-use super::{Parcel, SyncMessage, ordering};
+use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -28,7 +29,8 @@ pub struct Session {
     pub start: Option<StartId>,
     stage: Stage,
     /// `None` on a near link.
-    pub round_trip: Option<Millis>,
+    round_trip: Option<Millis>,
+    pacer: Pacer,
     pub known: Known,
     /// After an unfinished exchange, the earlier version from which to list.
     pub relist_from: Option<u64>,
@@ -71,6 +73,7 @@ impl Session {
             start: None,
             stage,
             round_trip: None,
+            pacer: Pacer::new(limits),
             known: Known::default(),
             relist_from: None,
             heard: Vec::new(),
@@ -82,6 +85,10 @@ impl Session {
             swept: SweepSet::default(),
             unsigned: SweepSet::default(),
         }
+    }
+
+    pub fn note_far(&mut self, round_trip: Millis) {
+        (self.round_trip, self.pacer.is_far) = (Some(round_trip), true);
     }
 
     pub fn is_pushing(&self) -> bool {
@@ -101,11 +108,11 @@ impl Session {
         }
     }
 
-    /// Sends what changed up to this version of the ledger. `news` is sorted by key.
+    /// Sends what changed in the ledger. `news` is sorted by key.
     pub fn push(
         &mut self,
+        ledger: &Ledger,
         mut news: Vec<(ShardKey, Shard)>,
-        version: u64,
         send: &mut impl FnMut(SyncMessage),
     ) {
         for (key, theirs) in self.heard.drain(..) {
@@ -120,7 +127,12 @@ impl Session {
             self.withheld.take_from(&mut news);
         }
         if !news.is_empty() {
-            send_facts(news, self.is_pushing().then_some(version), &self.limits, send);
+            self.pacer.send_facts(
+                ledger,
+                news,
+                self.is_pushing().then_some(ledger.version()),
+                send,
+            );
         }
     }
 
@@ -136,7 +148,7 @@ impl Session {
             for sweep in &news {
                 self.swept.join(sweep);
             }
-            send(SyncMessage::Sweeps(news));
+            self.pacer.send_in_turn(SyncMessage::Sweeps(news), send);
         }
     }
 
@@ -159,7 +171,7 @@ impl Session {
                 // Pushes begin now, so these cannot wait for the peer's choice.
                 let keys = mine.lines.iter().map(|&(key, _)| key);
                 let first = Vec::from_iter(keys.clone().filter(|key| key.rank() == Rank::First));
-                send_facts(shards_of(ledger, &first), None, &self.limits, send);
+                self.pacer.send_facts(ledger, shards_of(ledger, &first), None, send);
                 self.withheld.keep(ledger, keys);
                 self.stage = if me.node < self.peer {
                     if let Some(earlier) = self.relist_from.filter(|_| since > 0) {
@@ -203,24 +215,20 @@ impl Session {
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
-                send_facts(answer, None, &self.limits, send);
+                self.pacer.send_facts(ledger, answer, None, send);
                 self.merge(ledger, &parcel);
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
                 let shards = self.known.news(ledger, owed).into_iter().chain(last).collect();
-                send_facts(shards, Some(self.listed), &self.limits, send);
+                self.pacer.send_facts(ledger, shards, Some(self.listed), send);
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
                 self.merge(ledger, &parcel);
                 self.level = level.or(self.level);
             }
-            (SyncMessage::Stock(keys), _) => {
-                for key in keys {
-                    self.pulls.add(key);
-                }
-            }
+            (SyncMessage::Stock(keys), _) => self.pulls.add(keys),
             (SyncMessage::Pull(key), _) => {
                 send(SyncMessage::Part(ledger.shard(key).map(Cow::into_owned)))
             }
@@ -235,6 +243,8 @@ impl Session {
                     self.unsigned.join(sweep);
                 }
             }
+            (SyncMessage::Ping, _) => send(SyncMessage::Pong),
+            (SyncMessage::Pong, _) => self.pacer.hear_pong(send),
             _ => {}
         }
     }
@@ -291,7 +301,7 @@ impl Session {
             }
         }
         let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
-        send_facts(self.known.news(ledger, &headers), None, &self.limits, send);
+        self.pacer.send_facts(ledger, self.known.news(ledger, &headers), None, send);
         for parcel in Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes) {
             send(SyncMessage::Compare(parcel));
         }
@@ -302,29 +312,4 @@ impl Session {
 
 fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
     keys.iter().filter_map(|&key| Some((key, ledger.shard(key)?.into_owned()))).collect()
-}
-
-/// Sends shards, but only word of parts if they are large. `level` goes with the last message.
-pub fn send_facts(
-    mut shards: Vec<(ShardKey, Shard)>,
-    level: Option<u64>,
-    limits: &SizeLimits,
-    send: &mut impl FnMut(SyncMessage),
-) {
-    let cancels = ordering::cancels_among(&shards);
-    let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);
-    for keys in stock.chunks(limits.message_keys) {
-        send(SyncMessage::Stock(keys.into()));
-    }
-    // A contact that is cut between parcels must not leave tokens without their definition, nor
-    // findings without their tasks.
-    ordering::arrange(&mut shards, cancels);
-    let mut parcels: Vec<_> = Parcel::cut_at(shards, limits.parcel_bytes).collect();
-    let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
-    for parcel in parcels {
-        send(SyncMessage::Facts { parcel, level: None });
-    }
-    if let Some(parcel) = last {
-        send(SyncMessage::Facts { parcel, level });
-    }
 }

@@ -1,5 +1,7 @@
 //! Ledgers that meet and part at random, with every message passed through the wire format.
 
+mod bulk;
+
 use std::collections::VecDeque;
 
 use proptest::prelude::*;
@@ -168,7 +170,7 @@ impl World {
         }
         let replica = &mut self.replicas[usize::from(node)];
         replica.start.nonce[..2].copy_from_slice(&life.to_le_bytes());
-        replica.sync = Sync::new(replica.start);
+        replica.sync = Sync::new(replica.start).with_limits(replica.sync.limits);
         // A node that starts reads its whole ledger as news.
         for (key, _) in replica.ledger.changed_since(0) {
             replica.sync.note(Change { key, range: 0..1, source: None });
@@ -207,6 +209,7 @@ enum Step {
     Accept { first: u32, count: u32 },
     TakePack(u32),
     AddPart(u32),
+    AddBallast(u16),
     Link,
     Cut,
     Deliver(usize),
@@ -225,6 +228,7 @@ fn steps() -> impl Strategy<Value = Vec<(u16, u16, Step)>> {
         2 => (0..300u32).prop_map(Step::TakePack),
         2 => (0..3u32).prop_map(|series| Step::TakePack(series * SERIES_PACKS)),
         2 => (0..20u32).prop_map(Step::AddPart),
+        2 => (0..200u16).prop_map(Step::AddBallast),
         3 => Just(Step::Link),
         1 => Just(Step::Cut),
         12 => (1..6usize).prop_map(Step::Deliver),
@@ -242,8 +246,10 @@ proptest! {
 
     /// The reference is one ledger that is given every fact directly.
     #[test]
-    fn all_end_with_every_fact_however_links_come_and_go(steps in steps()) {
+    fn all_end_with_every_fact_however_links_come_and_go(steps in steps(), is_narrow: bool) {
+        let parcel_bytes = if is_narrow { 1_000 } else { SizeLimits::REAL.parcel_bytes };
         let (mut world, mut reference) = (World::new(), Ledger::default());
+        world.replicas.iter_mut().for_each(|it| it.sync.limits.parcel_bytes = parcel_bytes);
         for (life, (node, other, step)) in steps.into_iter().enumerate() {
             let is_linked = world.lanes.contains_key(&(node, other));
             match step {
@@ -268,6 +274,12 @@ proptest! {
                     let key = part_key(PLAN, number);
                     let part = world.replicas[usize::from(node)].ledger.shard(key);
                     reference.add(key, part.unwrap().into_owned());
+                }
+                Step::AddBallast(first) => {
+                    for (key, shard) in (first..first + 3).map(bulk::ballast) {
+                        reference.add(key, shard.clone());
+                        world.change(node, |ledger| ledger.add(key, shard));
+                    }
                 }
                 Step::Link if !is_linked => world.link(node, other),
                 Step::Link => {}

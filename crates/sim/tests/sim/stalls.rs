@@ -434,12 +434,6 @@ fn no_fault_in_a_passage_loses_raw_data_or_keeps_it_unsaved() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "pool/in/1 has been")]
-fn known_issue_a_name_that_the_last_lander_released_outlives_it() {
-    Case::new(2_335_060_159).run().unwrap();
-}
-
-#[test]
 #[should_panic(expected = "daily/0/4/1 has its inputs, but no saved result")]
 fn known_issue_a_lander_without_slots_hands_every_task_on() {
     Case::new(3_035_060_162).run().unwrap();

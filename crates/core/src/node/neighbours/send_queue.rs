@@ -14,6 +14,8 @@ use crate::wire::{Holding, Outcome};
 
 /// A queue shorter than this is about to run out.
 const SHORT_QUEUE: usize = 64;
+/// So many pieces of manifests may be on their way: 8 s of a link of 250 kbit/s.
+const PIECES_AHEAD: usize = 2;
 /// How long it is remembered that the peer took a pack as cache.
 const CACHED_MEMORY: Millis = 2 * HOUR;
 /// A pack that the peer keeps putting off is still offered this often.
@@ -38,6 +40,7 @@ pub struct SendQueue {
     /// When the peer took each pack that it has lately taken as cache.
     cached: FxHashMap<PackId, Millis>,
     room: PeerRoom,
+    unheard_pieces: usize,
     /// Every pressing pack has been considered.
     scanned: bool,
     /// How many more of the other packs that may have to travel are to be.
@@ -202,7 +205,31 @@ impl SendQueue {
     }
 
     fn can_consign(&self) -> bool {
-        self.queue.first().is_some_and(|&(rank, _)| self.window.admits(rank))
+        self.pieces_that_fit() > 0
+            && self.queue.first().is_some_and(|&(rank, _)| self.window.admits(rank))
+    }
+
+    /// A link is one queue, and token state must not wait in it.
+    pub fn pieces_that_fit(&self) -> usize {
+        if self.window.is_far() {
+            usize::MAX
+        } else {
+            PIECES_AHEAD.saturating_sub(self.unheard_pieces)
+        }
+    }
+
+    pub fn sent_pieces(&mut self, count: usize) {
+        self.unheard_pieces += count;
+    }
+
+    pub fn piece_heard(&mut self) {
+        self.unheard_pieces = self.unheard_pieces.saturating_sub(1);
+    }
+
+    /// Puts a pack back in line, of whose manifest so many pieces have been sent.
+    pub fn resume_after(&mut self, rank: u64, pack: PackId, pieces: usize) {
+        self.stock.insert(pack, Stock::Lacks(pieces as u32));
+        self.queue.insert((rank, pack));
     }
 
     /// The packs to consider, and whether every pressing one must be too.

@@ -227,19 +227,38 @@ impl TransportMut<'_> {
         while let Some(pack) =
             self.neighbours.peers.get_mut(&to).and_then(|peer| peer.send_queue.next())
         {
-            let Some((mut message, _)) = self.consignment(to, pack) else { continue };
-            if let Message::Consign { manifest, .. } = &message {
-                let pieces = ManifestPiece::cut(&manifest.clone().into_manifest());
-                if !pieces.is_empty() {
-                    message = message.without_manifest();
-                }
-                let had = self.neighbours.peers[&to].send_queue.pieces(pack);
-                for piece in pieces.into_iter().skip(had) {
-                    self.cx.send(to, Message::Piece(piece));
-                }
-            }
-            self.cx.send(to, message);
+            let Some(pieces) = self.send_pieces(to, pack) else { continue };
+            let Some((message, _)) = self.consignment(to, pack) else { continue };
+            self.cx.send(to, if pieces > 0 { message.without_manifest() } else { message });
         }
+    }
+
+    /// Sends what fits of a long manifest that the peer lacks. Once all has gone, gives how many pieces it has.
+    fn send_pieces(&mut self, to: NodeId, pack: PackId) -> Option<usize> {
+        if self.neighbours.peers[&to].send_queue.has_manifest(pack) {
+            return Some(0);
+        }
+        let pieces = ManifestPiece::cut(&self.storage.shelf().get(pack)?.manifest);
+        if pieces.is_empty() {
+            return Some(0);
+        }
+        let rank = self.carry(&self.summary().view(), to, pack).carry?.rank;
+        let send_queue = &mut self.neighbours.peers.get_mut(&to)?.send_queue;
+        let (all, had) = (pieces.len(), send_queue.pieces(pack).min(pieces.len()));
+        let count = send_queue.pieces_that_fit().min(all - had);
+        send_queue.sent_pieces(count);
+        for piece in pieces.into_iter().skip(had).take(count) {
+            self.cx.send(to, Message::Piece(piece));
+        }
+        if had + count < all {
+            send_queue.resume_after(rank, pack, had + count);
+            return None;
+        }
+        Some(all)
+    }
+
+    pub fn piece_heard(&mut self, from: NodeId) {
+        self.neighbours.peers.entry(from).and_modify(|peer| peer.send_queue.piece_heard());
     }
 
     /// If the policy still wants the pack sent, counts it as on its way, and gives its message and rank.

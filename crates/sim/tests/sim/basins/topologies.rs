@@ -3,6 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order, SizeLimits};
 use corvid_core::time::HOUR;
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -81,5 +82,20 @@ fn a_far_node_that_is_cut_off_for_days_runs_no_task_that_was_cancelled_before() 
     chain.world.put_now(chain.rovers[8], "raw/a", MB)?;
     chain.world.run_for(60 * HOUR)?;
     assert_eq!(chain.world.audit().runners("t"), []);
+    Ok(())
+}
+
+#[test]
+fn a_far_host_claims_the_task_of_a_lost_one() -> Outcome {
+    let task = "name = 't'\ninputs = ['raw/a']\nnear = 'rover-2'\nnodes = ['rover-2', 'rover-9']";
+    let mut chain = super::Chain::with_tasks(&[(1, task)]);
+    let holder = chain.rovers[1];
+    chain.world.stand_still(holder, 10 * HOUR)?;
+    chain.world.put_now(holder, "raw/a", MB)?;
+    chain.world.run_for(3 * HOUR)?;
+    chain.world.inject(holder, FaultKind::Destroy);
+    chain.world.command(chain.landers[0], Command::Retire(holder))?;
+    assert!(chain.world.wait_for(72 * HOUR, |world| world.audit().is_final("t"))?, "it never runs");
+    assert_eq!(chain.world.audit().runners("t"), [chain.rovers[8]]);
     Ok(())
 }
