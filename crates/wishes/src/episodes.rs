@@ -15,7 +15,7 @@ impl Story {
         let is_tempting = !self.overtaken.is_empty();
         match self.site.dice.random_range(0..10) {
             draw if (draw < 2 || is_tempting) && !self.names_versions => self.withdraw_and_mend(),
-            2 => self.repeat_across_a_revision(&id),
+            2 | 8 if !self.names_versions => self.withdraw_and_redo(&id),
             3 | 4 => self.site.make_a_name_twice(&id),
             5 => self.site.seal_what_was_put(&id),
             6 => self.site.submit_across_a_rollout(&id),

@@ -4,6 +4,7 @@
 //! Each task reads a *gate*, which is raw data that has yet to be put. So the planners decide when it can run.
 
 mod acts;
+mod repeats;
 mod rest;
 
 use std::collections::BTreeSet;
@@ -13,6 +14,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 
+pub use self::repeats::INPUTS;
+use self::repeats::Repeats;
 use crate::model::{Conflicts, File, Wishes};
 use crate::site::Site;
 
@@ -31,6 +34,9 @@ pub struct Story {
     may_race: bool,
     /// The results that have been read and found right.
     read: BTreeSet<String>,
+    /// The files have a `start`, so that a revision does not begin when it is given.
+    has_starts: bool,
+    repeats: Repeats,
 }
 
 impl Story {
@@ -39,7 +45,19 @@ impl Story {
         let (wishes, acts, overtaken, may_race, read) = Default::default();
         let names_versions = site.dice.random_bool(0.3);
         let is_patient = site.dice.random_bool(0.3);
-        Self { site, wishes, acts, names_versions, is_patient, overtaken, may_race, read }
+        let (has_starts, repeats) = (site.dice.random(), Repeats::default());
+        Self {
+            site,
+            wishes,
+            acts,
+            names_versions,
+            is_patient,
+            overtaken,
+            may_race,
+            read,
+            has_starts,
+            repeats,
+        }
     }
 
     pub fn play(&mut self) {
@@ -50,6 +68,7 @@ impl Story {
             self.site.submit(node, plan, &text);
             self.wishes.give(plan, file);
         }
+        self.submit_standing_plan();
         self.settle(Conflicts::default());
         for _ in 0..self.site.dice.random_range(2..=5) {
             if self.is_patient {
@@ -62,6 +81,7 @@ impl Story {
             }
             if self.site.dice.random_bool(0.3) {
                 self.run_all_but_cancelled();
+                self.check_next_repeat();
             }
             self.draw_episode();
         }
@@ -75,6 +95,8 @@ impl Story {
             }
         }
         self.settle(Conflicts::default());
+        self.check_next_repeat();
+        self.check_past_repeats();
         self.draw_last_episode();
     }
 
@@ -98,6 +120,9 @@ impl Story {
             conflicts.undecided.extend(undecided);
         }
         self.wishes = all;
+        if self.site.dice.random_bool(0.25) {
+            self.await_a_repeat();
+        }
         self.settle(conflicts);
         lose_disk(&mut self.site);
         self.site.may_lose_node();

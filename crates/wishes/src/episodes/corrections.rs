@@ -1,15 +1,13 @@
 //! Revisions beside withdrawals, releases and repeats.
 
-use corvid_api::{Code, PlanStatus, Selected, TaskState};
-use corvid_core::time::HOUR;
-use corvid_sim::answer;
+use corvid_api::{Code, Selected, Submitted};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde_json::json;
 
-use crate::client::{block, granted};
+use crate::client::granted;
 use crate::model::Conflicts;
-use crate::story::Story;
+use crate::story::{INPUTS, Story};
 
 impl Story {
     /// An accepted, numbered task of a plan that is no redo, and that plan.
@@ -88,30 +86,31 @@ impl Story {
         self.run_all_but_cancelled();
     }
 
-    /// Repeats that begin later read the revised result, and one that was cancelled meanwhile stays so.
-    pub(super) fn repeat_across_a_revision(&mut self, id: &str) {
-        let Some((plan, task)) = self.draw_done() else { return };
-        let (home, began) = (self.site.anyone(), self.site.world.now());
-        let text = block(&format!("{id}/{{sol}}"), id, &[&task], "");
-        self.site.submit(home, id, &format!("repeat = {{ every = '2h' }}\n{text}"));
-        self.site.heal();
-        let [here, there] = self.site.split();
-        let file = self.changed(here[0], &plan, &task);
-        self.revise(here[0], &plan, file);
-        self.site.trouble(&there);
-        self.site.order(there[0], &format!("{id}-3"), json!("all"), json!("cancel"));
-        self.run_all_but_cancelled();
-        let next = (self.site.world.now() - began) / (2 * HOUR) + 2;
-        let (node, next) = (self.site.anyone(), next + u64::from(next == 3));
-        if self.wishes.runs(&task) {
-            let wanted = answer(id, [self.wishes.result(&task, "")]);
-            self.site.expect(node, &format!("{id}/{next}"), Ok(wanted));
+    /// The repeats read a redo in place of a withdrawn result, and its revision once the redo is withdrawn too.
+    pub(super) fn withdraw_and_redo(&mut self, id: &str) {
+        let done = INPUTS.into_iter().filter(|it| self.wishes.done.contains(*it));
+        // The repeats read no other task that is built on it.
+        let is_last = |task: &&str| {
+            INPUTS.iter().all(|it| it == task || !self.wishes.rests_on(it, &|name| name == *task))
+        };
+        let Some(task) = done.filter(is_last).choose(&mut self.site.dice) else { return };
+        let (plan, node) = (&task[..1], self.site.anyone());
+        let latest = self.site.latest(node, task);
+        let tasks = self.site.tasks(node, plan);
+        let maker = &tasks.iter().find(|it| it.name == latest).expect("it stands").plan;
+        self.site.withdraw(node, maker, json!({"names": [latest]}));
+        let redo = json!({"tasks": {"names": [latest]}, "name": id});
+        match self.site.post::<Submitted>(node, "redo", &[("plan", maker)], redo) {
+            Err(no) => assert!(no.message.contains("would be stuck"), "refused: {no}"),
+            Ok(_) => {
+                self.site.heal();
+                self.check_next_repeat();
+                self.site.order(node, id, json!("all"), json!("cancel"));
+                self.site.withdraw(node, id, json!("all"));
+            }
         }
-        let plans: Vec<PlanStatus> = granted(self.site.ask(node, "plans", &[]));
-        for third in plans.iter().filter(|it| it.name == format!("{id}-3")) {
-            assert_eq!(self.site.tasks(node, &third.plan)[0].state, TaskState::Cancelled);
-        }
-        self.site.order(node, &format!("{id}-{}..", next + 1), json!("all"), json!("cancel"));
-        self.site.heal();
+        self.revise(node, plan, self.wishes.files[plan].clone());
+        self.settle(Conflicts::default());
+        self.check_next_repeat();
     }
 }

@@ -52,11 +52,14 @@ impl Story {
     }
 
     pub(super) fn text(&mut self, file: &File) -> String {
-        String::from_iter(file.iter().map(|(name, Task { label, inputs, outputs })| {
-            self.site.tell(format!("    {name} is {label} of {inputs:?} {}", outputs.join(" ")));
-            let outputs = outputs.iter().map(|it| format!("outputs.{it}.size = '1 kB'\n"));
-            block(name, label, inputs, &String::from_iter(outputs))
-        }))
+        let start = if self.has_starts { "start = 'day 0'\n" } else { "" };
+        start.to_owned()
+            + &String::from_iter(file.iter().map(|(name, Task { label, inputs, outputs })| {
+                self.site
+                    .tell(format!("    {name} is {label} of {inputs:?} {}", outputs.join(" ")));
+                let outputs = outputs.iter().map(|it| format!("outputs.{it}.size = '1 kB'\n"));
+                block(name, label, inputs, &String::from_iter(outputs))
+            }))
     }
 
     pub(super) fn act_often(&mut self, node: NodeId, side: &[NodeId]) {
@@ -67,20 +70,24 @@ impl Story {
             let dice = &mut self.site.dice;
             let (plan, file) = self.wishes.files.clone().into_iter().choose(dice).unwrap();
             let name = file.keys().choose(dice).unwrap().clone();
-            match dice.random_range(0..16) {
+            let extra = format!("{plan}/{EXTRA}");
+            match dice.random_range(0..18) {
                 0..3 => self.order(node, &plan, true),
                 3..5 => self.order(node, &plan, false),
                 5 => self.redo(node, &plan, &name),
                 // The first task is the least often replaced, and has the most readers.
                 14 | 15 => self.redo(node, &plan, file.keys().next().unwrap()),
+                16 => self.cancel_a_repeat(node),
                 6 | 7 if !self.is_patient => self.open_gate_in_a_cut(node),
                 _ if plan.starts_with('z') => self.revise(node, &plan, file),
                 13 => self.amend(node, &plan, &name),
+                17 if file.contains_key(&extra) && toggled.insert(plan.clone()) => {
+                    let others = file.into_iter().filter(|it| it.0 != extra);
+                    self.revise(node, &plan, others.collect());
+                }
                 draw => {
-                    // A file that only drops a task is refused, so this one changes another too.
                     let name = if name.ends_with(EXTRA) { format!("{plan}/1") } else { name };
                     let mut file = self.changed(node, &plan, &name);
-                    let extra = format!("{plan}/{EXTRA}");
                     if draw < 10 && toggled.insert(plan.clone()) && file.remove(&extra).is_none() {
                         file.insert(extra.clone(), self.draw_task(node, &extra, &File::new()));
                     }

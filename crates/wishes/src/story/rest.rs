@@ -29,19 +29,7 @@ impl Story {
             assert!(!is_silent, "the fork of {plan} was settled in silence");
             if refusal.is_some() || conflicts.undecided.contains(&plan) {
                 self.site.tell(format!("{plan} is settled, after {refusal:?}"));
-                let text = self.text(&file);
-                match self.site.try_revise(node, &plan, &text) {
-                    Ok(_) => self.wishes.revise(&plan, file),
-                    // A known issue.
-                    Err(no)
-                        if conflicts.undecided.contains(&plan)
-                            && no.message.contains("only leaves tasks out") =>
-                    {
-                        let file = self.changed(node, &plan, &format!("{plan}/3"));
-                        self.revise(node, &plan, file);
-                    }
-                    Err(no) => panic!("refused: {no}"),
-                }
+                self.revise(node, &plan, file);
                 has_revised = true;
             }
         }
