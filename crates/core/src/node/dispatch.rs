@@ -24,7 +24,16 @@ impl Node {
     #[inline(never)]
     fn settle_changes(&mut self) {
         while self.cx.ledger.has_changes() {
-            for change in self.cx.ledger.take_changes() {
+            let changes = self.cx.ledger.take_changes();
+            // No vote may be cast as if a plan that came in the same message were unheard of.
+            for change in &changes {
+                if let ShardKey::Header(plan) = change.key
+                    && let Some(header) = self.cx.ledger.header(plan)
+                {
+                    self.plans.announce(plan, &header.name);
+                }
+            }
+            for change in changes {
                 // What holds data back must reach the keepers before a later release is acted on.
                 self.cx.pace.push_wanted |= matches!(
                     change.key,
@@ -150,7 +159,8 @@ impl Node {
                 self.work_mut().estimates_changed();
                 self.set_tempo();
             }
-            ShardKey::Late(_) | ShardKey::Deeds(_) | ShardKey::Throttles(_) => {}
+            ShardKey::Deeds(plan) => self.plans_mut().deeds_changed(plan),
+            ShardKey::Late(_) | ShardKey::Throttles(_) => {}
             ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
             ShardKey::Posts(batch) => {
                 self.acceptance_mut().review_posts(batch.plan, batch.tasks());

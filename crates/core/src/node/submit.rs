@@ -190,6 +190,7 @@ impl Node {
         warnings
             .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
         warnings.extend(self.warn_of_replaced(plan));
+        warnings.extend(self.warn_of_corrected_repeats(plan));
         let soonest = plan.blocks().iter().map(|block| block.deadline).min();
         let dated = plan.def().repeat().filter(|it| it.start.is_some_and(|at| at.is_once()));
         let missed =
@@ -243,6 +244,23 @@ impl Node {
                 "the input {input} has been revised as {latest}; to read the latest of every input, \
                  submit this file again with `--revises`"
             ))
+        })
+    }
+
+    /// A correction of a coming repeat has its inputs spelled out, so it does not follow a redo by itself.
+    fn warn_of_corrected_repeats(&self, redo: &Plan) -> Option<String> {
+        redo.def().redone()?;
+        let corrected = self.plans.standing.next_to_begin().filter_map(|id| {
+            let repeat = self.plans.revision(id).and(self.plans.get(&self.plans.first_of(id)))?;
+            let is_redone = |input: String| {
+                self.plans.stands_for(&input).iter().any(|it| redo.name_of_redone(it.0).is_some())
+            };
+            repeat.plan.def().repeat()?;
+            sampled_inputs(&self.plans[&id].plan).any(is_redone).then_some(&*repeat.header.name)
+        });
+        let names = Vec::from_iter(BTreeSet::from_iter(corrected)).join(", ");
+        (!names.is_empty()).then(|| {
+            format!("the corrected tasks of {names} still read the old results; revise each again with its file")
         })
     }
 

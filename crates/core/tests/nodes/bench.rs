@@ -117,8 +117,7 @@ impl Bench {
             is_sound: Some(true),
             slow_jobs,
             unsure,
-            // A test reaches a repeat that has yet to be made in three sols.
-            limits: SizeLimits { repeats_ahead: 48 * HOUR, ..SizeLimits::REAL },
+            limits: SizeLimits::REAL,
             starts: 0,
             checks: BTreeMap::new(),
         };

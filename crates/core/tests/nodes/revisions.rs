@@ -77,7 +77,7 @@ fn revise(bench: &mut Bench, node: usize, plan: PlanId, file: PlanDef) -> Result
     let kin = bench.hosts[node].node.inspect(0).kin(plan, Some(&parsed)).unwrap();
     let revised = kin.revise(&parsed).map_err(|error| error.cause)?;
     let reply = bench.hosts[node].node.revise(bench.now, plan, file).unwrap();
-    assert_eq!(reply == Reply::Done, revised.to_run == 0);
+    assert_eq!(reply == Reply::Done, revised.to_run + revised.dropped == 0);
     Ok([revised.kept, revised.to_run, revised.dropped])
 }
 

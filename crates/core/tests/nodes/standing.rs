@@ -4,12 +4,14 @@ mod renewals;
 mod rivals;
 mod rollouts;
 
+use corvid_core::ids::PlanId;
 use corvid_core::io::{Command, Order};
 use corvid_core::ledger::ShardKey;
 use corvid_core::plan::{BlockDef, Draft, Plan, Repeat, Values};
+use corvid_core::record::{Record, RecordKey};
 use corvid_core::time::{SECOND, SOL};
 
-use crate::bench::{Bench, NODES};
+use crate::bench::{Bench, Disk, NODES};
 use crate::seals::cost::{least_times, time_of};
 use crate::{block, plan};
 
@@ -17,6 +19,26 @@ use crate::{block, plan};
 fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -> Plan {
     let repeat = Repeat { variable: "sol".into(), first: 12, period: SOL, ..Repeat::default() };
     Draft::from_iter(blocks).into_standing(name.into(), vec![], repeat, &bench.fleet).unwrap()
+}
+
+/// The header, file and tokens of the plan, as that node has them.
+fn shards_of(plan: PlanId, bench: &Bench, node: usize) -> Disk {
+    let is_its = |key: ShardKey| match key {
+        ShardKey::Header(id) => id == plan,
+        ShardKey::Part(definition, _) => definition.plan == plan,
+        ShardKey::Tasks(batch) => batch.plan == plan,
+        _ => false,
+    };
+    let shards = bench.hosts[node].node.ledger().shards().filter(|it| is_its(it.0));
+    shards.map(|(key, it)| (RecordKey::Shard(key), Record::Shard(key, it.clone()))).collect()
+}
+
+/// Node 5 or 2 loses all else, and tells the node just this.
+fn tell(bench: &mut Bench, node: usize, news: &Disk) {
+    let teller = if node == 5 { 2 } else { 5 };
+    bench.restart(teller, news.clone());
+    bench.messages_of_a_meeting(teller, node);
+    bench.cut(teller, node);
 }
 
 #[test]
@@ -121,7 +143,7 @@ fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() 
     let is_deleted = |orders: &[Order]| {
         let mut bench = Bench::new();
         bench.link_all();
-        bench.put(0, "raw/3", "frame");
+        bench.put(0, "raw/9", "frame");
         let repeat = Repeat { variable: "sol".into(), first: 0, period: SOL, ..Repeat::default() };
         let daily = Draft::from_iter([block("out/{sol}", 1, &["raw/{sol}"], false)]);
         let daily = daily.into_standing("daily".into(), vec![], repeat, &bench.fleet).unwrap();
@@ -133,15 +155,15 @@ fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() 
                 .command(5, Command::OrderRepeats { plan: daily, numbers, tasks, orders })
                 .unwrap();
         }
-        bench.submit(5, &plan(0..4, vec![block("out/3", 1, &["raw/3"], false)]));
-        for _ in 0..6 * 24 {
+        bench.submit(5, &plan(0..4, vec![block("out/9", 1, &["raw/9"], false)]));
+        for _ in 0..12 * 24 {
             bench.wait(SOL / 24);
             bench.drain();
             while (0..NODES).any(|node| bench.finish(node, false)) {}
         }
-        let release = Command::Release { prefixes: vec![], names: vec!["raw/3".into()] };
+        let release = Command::Release { prefixes: vec![], names: vec!["raw/9".into()] };
         bench.command(0, release).unwrap();
-        bench.run_until(|bench| bench.hosts[0].node.locate("raw/3").is_none())
+        bench.run_until(|bench| bench.hosts[0].node.locate("raw/9").is_none())
     };
     assert!(is_deleted(&[]));
     let was_paused = [Order::Cancel, Order::Retry];
@@ -159,7 +181,7 @@ fn a_lone_home_that_is_only_ever_up_briefly_makes_repeats() {
             bench.now += SOL - minutes * 60 * SECOND;
             bench.restart(5, bench.hosts[5].disk.clone());
         }
-        bench.hosts[5].node.inspect(0).producer("out/22/1").is_some()
+        bench.hosts[5].node.inspect(0).producer("out/27/1").is_some()
     };
     assert!(makes_repeats(45));
     assert!(makes_repeats(25), "no repeat is made");
@@ -177,18 +199,18 @@ fn an_order_reaches_a_filed_repeat_that_its_giver_never_had_wherever_a_restart_f
         bench.wait(SOL / 24);
         bench.drain();
         (0..5).for_each(|node| bench.cut(5, node));
-        let task = |it: &Bench, node: usize| it.hosts[node].node.inspect(0).producer("out/18/1");
+        let task = |it: &Bench, node: usize| it.hosts[node].node.inspect(0).producer("out/23/1");
         let is_filed = |it: &Bench| {
             let ledger = it.hosts[0].node.ledger();
             task(it, 0).is_some_and(|task| ledger.is_filed(ShardKey::Header(task.plan)))
         };
         while !is_filed(&bench) {
-            assert!(bench.now < 20 * SOL, "the repeat is never filed");
+            assert!(bench.now < 25 * SOL, "the repeat is never filed");
             bench.wait(SOL / 24);
             bench.drain();
         }
         assert_eq!(task(&bench, 5), None);
-        let (numbers, tasks, orders) = (18..=18, Vec::from_iter(Some(0..1)), vec![Order::Cancel]);
+        let (numbers, tasks, orders) = (23..=23, Vec::from_iter(Some(0..1)), vec![Order::Cancel]);
         bench.command(5, Command::OrderRepeats { plan: daily, numbers, tasks, orders }).unwrap();
         bench.link(0, 5);
         (0..messages).for_each(|_| _ = bench.deliver(0, 5) | bench.deliver(5, 0));

@@ -8,6 +8,7 @@ use corvid_api::{LatestQuery, Selection};
 use corvid_core::ids::PlanId;
 use corvid_core::node::inspect::{Inspector, PlanState, TaskFilter};
 
+use super::ran_on::Replaced;
 use super::refusal::{Result, invalid};
 use super::{Api, orders, view};
 
@@ -82,7 +83,15 @@ impl Scope {
 }
 
 impl Api {
-    pub async fn scope(&self, LatestQuery { plan, latest, stale }: LatestQuery) -> Result<Scope> {
+    pub async fn scope(&self, query: LatestQuery) -> Result<Scope> {
+        self.scope_with(query, Replaced::Left).await
+    }
+
+    pub async fn scope_with(
+        &self,
+        LatestQuery { plan, latest, stale }: LatestQuery,
+        replaced: Replaced,
+    ) -> Result<Scope> {
         let whole = |key| Scope { key, own: None, revisions: Vec::new(), history: Vec::new() };
         if !latest {
             return Ok(whole(plan));
@@ -93,7 +102,10 @@ impl Api {
         };
         let found = self.study(stale, take, move |(id, kin), _| {
             let Some(kin) = kin else { return whole(id.to_string()) };
-            let mut parts = kin.parts(id);
+            let mut parts = match replaced {
+                Replaced::Taken => kin.parts_ever(id),
+                Replaced::Left => kin.parts(id),
+            };
             let history = if id == kin.first { kin.revisions } else { Vec::new() };
             let own = Some(parts.remove(&id).unwrap_or_default());
             Scope { key: id.to_string(), own, revisions: parts.into_iter().collect(), history }

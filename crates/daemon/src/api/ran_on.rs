@@ -25,8 +25,8 @@ impl Api {
     ) -> Result<Vec<(String, Selection)>> {
         let ran_on = Some(self.node_named(node)?);
         let filter = TaskFilter { ran_on, prefix: prefix.clone(), ..TaskFilter::default() };
-        let scope =
-            self.scope(LatestQuery { plan: key.into(), latest: true, stale: false }).await?;
+        let query = LatestQuery { plan: key.into(), latest: true, stale: false };
+        let scope = self.scope_with(query, replaced).await?;
         let take = move |node: &Inspector| scope.defined(node);
         let found = self.study(false, take, move |mut parts, _| {
             if replaced == Replaced::Taken {

@@ -158,6 +158,16 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         return Err(view::catching_up());
     }
     let dataset = chosen?;
+    // Only its plan tells what it was built on, and whether it needs a second run.
+    let plan = dataset.item.lineage().map(|made| made.task.plan);
+    if let Some(plan) = plan.filter(|&plan| !query.stale && node.plan(plan).is_none()) {
+        let name = &query.name;
+        let message = format!(
+            "catching up: plan {plan} has not all reached this node, so it cannot tell whether \
+             {name} may be used"
+        );
+        return Err(refuse(Code::CatchingUp, message));
+    }
     let validity = node.validity_of(&dataset);
     if validity.withdrawn
         && !query.withdrawn

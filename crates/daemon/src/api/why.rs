@@ -397,6 +397,10 @@ fn about_task(
             "is saved, but its votes are split between runs that are not known to be the same".into()
         }
         Wait::Rival(nodes) => about_rival(node, nodes),
+        Wait::UnreadRival(plan) => format!(
+            "is saved, but plan {plan} has votes too, may be of the same file, and has not all \
+             reached this node; if it never will, redo this plan"
+        ),
         Wait::Term(nodes) => {
             let way_out = way_past_retired(node, &nodes, has_lost_witnesses);
             let nodes = list(nodes.into_iter().map(|id| who(node, id)));

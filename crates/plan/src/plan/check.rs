@@ -54,7 +54,8 @@ impl Plan {
     /// The checks that only the submitting node makes: kinds, nodes, names used twice, cycles.
     pub fn check(&self, fleet: &Fleet) -> Result<(), PlanError> {
         self.check_header(fleet)?;
-        if self.blocks.is_empty() {
+        // A revision may only drop tasks.
+        if self.blocks.is_empty() && self.def.revision().is_none() {
             return Err(PlanError::of_key("tasks", "the plan has no tasks"));
         }
         check_size(self.def.encode().len())?;

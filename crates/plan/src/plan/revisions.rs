@@ -4,6 +4,7 @@
 //! tasks that it replaces. No name is bound again, so a node that has not heard of it can finish the
 //! old tasks without harm.
 
+mod choosing;
 mod drafting;
 mod reading;
 mod redo;
@@ -15,6 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
+pub use self::choosing::{Chooser, Doings};
 pub use self::drafting::Revised;
 use super::{Plan, PlanDef, PlanError, PlanKey};
 use crate::fleet::Fleet;

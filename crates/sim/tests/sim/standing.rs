@@ -6,40 +6,34 @@ mod timing;
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order};
-use corvid_core::limits::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_formats::{Source, parse_plan};
-use corvid_sim::{Options, Script, Simulation};
+use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
 
 const FRAMES: u64 = 4;
 const TEAM: [&str; 2] = ["rover-3", "rover-4"];
 
-/// With repeats only two days ahead, so that a test soon reaches one that has yet to be made.
-fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
-    let limits = SizeLimits { repeats_ahead: 48 * HOUR, ..SizeLimits::REAL };
-    survey_with(limits, repeat, deadline, blocks)
-}
-
 /// `plan-0` meshes the frames that rover-4 takes in the first hour of each sol. All nodes are linked.
-fn survey_with(limits: SizeLimits, repeat: &str, deadline: &str, blocks: &str) -> Simulation {
+fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
     let plan = format!(
         "repeat = {{ every = '1 sol', {repeat} }}\n\
          [[tasks]]\nname = 'mesh/sol-{{sol}}/{{i}}'\neach = {{ i = '1..{FRAMES}' }}\nkind = 'work'\n\
          inputs = ['raw/sol-{{sol}}/{{i}}']\nruntime = '10s'\noutput_size = '1 kB'\n\
          deadline = '{deadline}'\nnear = 'rover-4'"
     );
-    let mut script = Script::new().rovers(4, "64 GB").landers(3).submit("lander-1", &plan);
-    for sol in 0..10 {
+    let mut script =
+        Script::new().lasting("20 sol").rovers(4, "64 GB").landers(3).submit("lander-1", &plan);
+    for sol in 0..14 {
         let (from, to) = (sol * SOL / 1000, (sol * SOL + HOUR) / 1000);
         script = script.with(&format!(
             "[[produce]]\nnode = 'rover-4'\nname = 'raw/sol-{sol}/{{i}}'\nsize = '1 MB'\n\
              each = {{ i = '1..{FRAMES}' }}\nfrom = '{from}s'\nto = '{to}s'"
         ));
     }
-    let mut world = script.with(blocks).start_with(Options { limits, ..Options::default() });
+    let mut world = script.with(blocks).start();
     world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
     world
 }
@@ -52,7 +46,7 @@ fn on_time<const N: usize>(report: &Report) -> [u64; N] {
 fn plans(world: &Simulation, node: NodeId) -> Vec<String> {
     let headers = world.node(node).expect("it is up").inspect(0).headers();
     let mut names = Vec::from_iter(headers.iter().map(|(_, it)| it.name.clone()));
-    names.sort();
+    names.sort_by_key(|name| (name.len(), name.clone()));
     names
 }
 
@@ -82,7 +76,7 @@ fn a_team_that_is_cut_off_when_a_repeat_begins_runs_it_all_the_same() -> Outcome
 
 #[test]
 fn so_does_one_that_has_been_cut_off_for_six_sols() -> Outcome {
-    let mut world = survey_with(SizeLimits::REAL, "", "20h", "");
+    let mut world = survey("", "20h", "");
     let team = world.ids(TEAM);
     world.run_until(HOUR)?;
     set_cut(&mut world, &team, true);
@@ -131,7 +125,7 @@ fn orders_reach_all_seven_repeats_that_are_made_and_those_after_them() -> Outcom
         format!("[[{verb}]]\nat = '{at}'\nnode = 'rover-1'\nplan = '{plan}'\n")
     };
     let blocks = [order("cancel", "2h", "plan-0-1.."), order("cancel", "3 sol", "plan-0-6")];
-    let mut world = survey_with(SizeLimits::REAL, "", "20h", &blocks.concat());
+    let mut world = survey("", "20h", &blocks.concat());
     world.run_until(2 * SOL)?;
     let (plan, tasks) =
         (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
@@ -148,7 +142,7 @@ fn orders_reach_all_seven_repeats_that_are_made_and_those_after_them() -> Outcom
 #[test]
 fn nodes_hold_only_the_repeats_of_the_next_week_however_many_there_will_be() -> Outcome {
     for (repeat, known) in [("last = 1", 2), ("last = 4000000", 8), ("", 8)] {
-        let mut world = survey_with(SizeLimits::REAL, repeat, "20h", "");
+        let mut world = survey(repeat, "20h", "");
         world.run_until(5 * HOUR)?;
         let [rover] = world.ids(["rover-1"]);
         assert_eq!(plans(&world, rover), Vec::from_iter((0..known).map(|n| format!("plan-0-{n}"))));
@@ -196,18 +190,22 @@ fn orders_reach_one_repeat_or_all_from_then_on_also_those_not_yet_made() -> Outc
     };
     let blocks = [
         order("cancel", "2h", "plan = 'plan-0-1'"),
-        order("cancel", "2h", "plan = 'plan-0-4'"),
+        order("cancel", "2h", "plan = 'plan-0-9'"),
         order("cancel", "3h", "plan = 'plan-0-2..'\ntasks = ['mesh/sol-2/1']"),
-        order("amend", "4h", "plan = 'plan-0-5'\ndeadline = '20m'"),
-        order("cancel", "6.5 sol", "plan = 'plan-0'"),
+        order("amend", "4h", "plan = 'plan-0-10'\ndeadline = '20m'"),
+        order("cancel", "11.5 sol", "plan = 'plan-0'"),
     ];
     let mut world = survey("", "20h", &blocks.concat());
-    world.run_until(9 * SOL + 2 * HOUR)?;
+    world.run_until(13 * SOL + 2 * HOUR)?;
     let [home] = world.ids(["lander-1"]);
     // A repeat that is cancelled before it is made is never made.
-    assert_eq!(plans(&world, home), [0, 1, 2, 3, 5, 6, 7, 8].map(|sol| format!("plan-0-{sol}")));
+    let made = (0..=18).filter(|&sol| sol != 9).map(|sol| format!("plan-0-{sol}"));
+    assert_eq!(plans(&world, home), Vec::from_iter(made));
     let report = audited(world);
-    assert_eq!((on_time(&report), report.accepted), ([4, 0, 3, 3, 0, 1, 3, 0, 0, 0], 16));
+    assert_eq!(
+        (on_time(&report), report.accepted),
+        ([4, 0, 3, 3, 3, 3, 3, 3, 3, 0, 1, 3, 0, 0], 31)
+    );
     Ok(())
 }
 
@@ -229,9 +227,9 @@ fn an_order_that_the_home_hears_late_holds_for_a_repeat_that_it_made_meanwhile()
     world.run_until(SOL + 10 * HOUR)?;
     set_cut(&mut world, &team, false);
     world.run_until(4 * SOL + 10 * HOUR)?;
-    world.command(planner, order(5..=u32::MAX, Order::Retry))?;
-    world.run_until(7 * SOL)?;
-    assert_eq!(on_time(&audited(world)), [FRAMES, FRAMES, 0, 0, 0, FRAMES, FRAMES]);
+    world.command(planner, order(9..=u32::MAX, Order::Retry))?;
+    world.run_until(10 * SOL)?;
+    assert_eq!(on_time(&audited(world)), [FRAMES, FRAMES, 0, 0, 0, 0, 0, 0, 0, FRAMES]);
     Ok(())
 }
 
@@ -240,21 +238,22 @@ fn a_standing_plan_outlives_its_home() -> Outcome {
     let mut world = survey("", "20h", "");
     world.run_until(5 * HOUR)?;
     world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
-    world.run_until(6 * SOL)?;
+    world.run_until(10 * SOL)?;
     let report = audited(world);
-    assert_eq!(on_time(&report), [FRAMES; 6]);
-    assert_eq!(report.by_plan["plan-0-5"].home.as_deref(), Some("lander-2"));
+    assert_eq!(on_time(&report), [FRAMES; 10]);
+    assert_eq!(report.by_plan["plan-0-9"].home.as_deref(), Some("lander-2"));
     Ok(())
 }
 
 #[test]
 fn a_standing_plan_goes_on_after_a_pause_in_which_its_home_was_lost() -> Outcome {
-    let pause = "[[cancel]]\nat = '1m'\nnode = 'lander-1'\nplan = 'plan-0-2..7'";
+    let pause = "[[cancel]]\nat = '1m'\nnode = 'lander-1'\nplan = 'plan-0-8..17'";
     let mut world = survey("", "20h", pause);
-    world.run_until(5 * SOL)?;
+    world.run_until(10 * SOL)?;
     world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
-    world.run_until(9 * SOL)?;
-    assert_eq!(on_time::<9>(&audited(world))[2..], [0, 0, 0, 0, 0, 0, FRAMES]);
+    world.run_until(12 * SOL)?;
+    assert_eq!(plans(&world, world.ids(["lander-2"])[0])[7..9], ["plan-0-7", "plan-0-18"]);
+    assert_eq!(on_time::<12>(&audited(world))[7..], [FRAMES, 0, 0, 0, 0]);
     Ok(())
 }
 
@@ -266,13 +265,13 @@ fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
     set_cut(&mut world, &[home], true);
     world.run_until(3 * SOL + 5 * HOUR)?;
     set_cut(&mut world, &[home], false);
-    world.run_until(7 * SOL)?;
-    let made = Vec::from_iter((0..=8).map(|sol| format!("plan-0-{sol}")));
+    world.run_until(7 * SOL - HOUR)?;
+    let made = Vec::from_iter((0..=13).map(|sol| format!("plan-0-{sol}")));
     assert!(plans(&world, home) == made && plans(&world, heir) == made);
     // Once the home is back, the later repeats are its alone.
     assert!(world.node(heir).is_some_and(|it| it.locate("mesh/sol-4/1").is_some()));
     let headers = world.node(heir).ok_or("it is up")?.inspect(0).headers();
-    let last = headers.into_iter().map(|(_, it)| it).find(|it| it.name == "plan-0-8");
+    let last = headers.into_iter().map(|(_, it)| it).find(|it| it.name == "plan-0-13");
     assert_eq!(last.map(|header| &header.homes[..]), Some(&[home][..]));
     let report = audited(world);
     assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 7], 1));
@@ -292,12 +291,13 @@ fn a_repeat_that_was_called_off_is_made_on_a_retry_though_later_ones_have_been()
         tasks: tasks.clone(),
         orders: vec![order],
     };
-    world.command(home, order(3..=4, Order::Cancel))?;
-    world.run_until(3 * SOL + 10 * HOUR)?;
-    assert_eq!(plans(&world, home), [0, 1, 2, 5].map(|sol| format!("plan-0-{sol}")));
-    world.command(home, order(4..=4, Order::Retry))?;
-    world.run_until(6 * SOL)?;
-    assert_eq!(on_time(&audited(world)), [FRAMES, FRAMES, FRAMES, 0, FRAMES, FRAMES]);
+    world.command(home, order(8..=9, Order::Cancel))?;
+    world.run_until(8 * SOL + 10 * HOUR)?;
+    let made = (0..=7).chain(10..=15).map(|sol| format!("plan-0-{sol}"));
+    assert_eq!(plans(&world, home), Vec::from_iter(made));
+    world.command(home, order(9..=9, Order::Retry))?;
+    world.run_until(11 * SOL)?;
+    assert_eq!(on_time::<11>(&audited(world))[7..], [FRAMES, 0, FRAMES, FRAMES]);
     Ok(())
 }
 
@@ -313,20 +313,20 @@ fn a_retry_is_not_confirmed_for_a_repeat_whose_period_is_over() {
         tasks: tasks.clone(),
         orders: vec![order],
     };
-    world.command(home, order(3..=5, Order::Cancel)).unwrap();
-    world.run_until(4 * SOL + 10 * HOUR).unwrap();
-    assert!(world.command(home, order(3..=3, Order::Retry)).is_err());
-    let reply = world.command(home, order(2..=5, Order::Retry)).unwrap();
-    world.run_until(6 * SOL).unwrap();
+    world.command(home, order(8..=10, Order::Cancel)).unwrap();
+    world.run_until(9 * SOL + 10 * HOUR).unwrap();
+    assert!(world.command(home, order(8..=8, Order::Retry)).is_err());
+    let reply = world.command(home, order(7..=10, Order::Retry)).unwrap();
+    world.run_until(11 * SOL).unwrap();
     let made = plans(&world, home);
-    let unmade = (2..=5).filter(|number| !made.contains(&format!("plan-0-{number}")));
-    assert_eq!(Vec::from_iter(unmade), [3]);
-    assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([3..=3])));
+    let unmade = (7..=10).filter(|number| !made.contains(&format!("plan-0-{number}")));
+    assert_eq!(Vec::from_iter(unmade), [8]);
+    assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([8..=8])));
 }
 
 #[test]
 fn nor_is_it_on_a_node_that_knows_no_later_repeat() {
-    for (node, last_cancelled) in [("rover-1", 5), ("lander-1", u32::MAX)] {
+    for (node, last_cancelled) in [("rover-1", 10), ("lander-1", u32::MAX)] {
         let mut world = survey("", "20h", "");
         let [home, node] = world.ids(["lander-1", node]);
         world.run_until(HOUR).unwrap();
@@ -337,18 +337,18 @@ fn nor_is_it_on_a_node_that_knows_no_later_repeat() {
             tasks: tasks.clone(),
             orders: vec![order],
         };
-        world.command(home, order(3..=last_cancelled, Order::Cancel)).unwrap();
+        world.command(home, order(8..=last_cancelled, Order::Cancel)).unwrap();
         world.run_for(HOUR).unwrap();
         set_cut(&mut world, &[node], node != home);
-        world.run_until(5 * SOL + 10 * HOUR).unwrap();
-        assert!(world.command(node, order(3..=3, Order::Retry)).is_err(), "it is confirmed");
-        let reply = world.command(node, order(2..=u32::MAX, Order::Retry)).unwrap();
-        assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([3..=4])));
+        world.run_until(10 * SOL + 10 * HOUR).unwrap();
+        assert!(world.command(node, order(8..=8, Order::Retry)).is_err(), "it is confirmed");
+        let reply = world.command(node, order(7..=u32::MAX, Order::Retry)).unwrap();
+        assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([8..=9])));
         set_cut(&mut world, &[node], false);
         world.run_for(HOUR).unwrap();
         let made = plans(&world, home);
-        let unmade = (2..=6).filter(|number| !made.contains(&format!("plan-0-{number}")));
-        assert_eq!(Vec::from_iter(unmade), [3, 4]);
+        let unmade = (7..=11).filter(|number| !made.contains(&format!("plan-0-{number}")));
+        assert_eq!(Vec::from_iter(unmade), [8, 9]);
     }
 }
 

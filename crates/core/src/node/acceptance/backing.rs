@@ -42,7 +42,7 @@ pub(super) struct Contests {
 
 impl AcceptanceMut<'_> {
     pub(super) fn backing(&self, plan: PlanId, term: Option<&Term>) -> Backing {
-        if self.may_have_unread_rival(plan) {
+        if self.rivalry().unread_rival(plan).is_some() {
             return Backing::Nothing;
         } else if self.plans.rivals(plan).next().is_none() || self.plans.is_carried(plan) {
             return Backing::Vote;
@@ -78,17 +78,6 @@ impl AcceptanceMut<'_> {
         let is_first = current.iter().all(|it| it.1.is_empty());
         let sides = if is_first { sides(&|_| true) } else { current };
         if may_back(self.cx.me, plan, &sides, term) { Backing::Vote } else { Backing::Count }
-    }
-
-    /// Whether an earlier term had votes for a plan of the same name, which this node has yet to take up.
-    fn may_have_unread_rival(&self, plan: PlanId) -> bool {
-        let ledger = &self.cx.ledger;
-        let Some(base) = ledger.terms_of(plan).and_then(|terms| terms.base.as_ref()) else {
-            return false;
-        };
-        let (found, name) = (&base.findings.0, |id| ledger.header(id).map(|it| &it.name));
-        !found.get(&plan).is_some_and(|own| own.iter().any(|(_, finding)| finding.closed))
-            && found.keys().any(|&it| !self.plans.contains_key(&it) && name(it) == name(plan))
     }
 
     fn rivalry(&self) -> Rivalry<'_> {
@@ -142,6 +131,29 @@ pub struct Rivalry<'a> {
 }
 
 impl Rivalry<'_> {
+    /// A plan that may have been accepted and may be a rival, which only its missing definition can tell.
+    /// A base leaves out the plans that are filed, so those show only in their tokens.
+    pub fn unread_rival(&self, plan: PlanId) -> Option<PlanId> {
+        let ledger = &self.cx.ledger;
+        let base = || ledger.terms_of(plan)?.base.as_ref();
+        let found = |id| base()?.findings.0.get(&id);
+        let is_accepted = |id| {
+            let mut cells = ledger.tasks(id, 0..ledger.header(id).map_or(0, |it| it.tasks));
+            found(id).is_some_and(|it| it.iter().any(|(_, finding)| finding.closed))
+                || cells.any(|(_, cell)| cell.closed)
+        };
+        let own = ledger.header(plan)?;
+        let is_alike = |&id: &PlanId| {
+            let header = ledger.header(id).filter(|_| !self.plans.contains_key(&id));
+            header.is_some_and(|it| {
+                it.name == own.name && it.tasks == own.tasks && it.witnesses == own.witnesses
+            })
+        };
+        let in_base = base().into_iter().flat_map(|it| it.findings.0.keys().copied());
+        let mut unread = in_base.chain(self.plans.undefined()).filter(is_alike);
+        unread.find(|&id| found(id).is_some() || is_accepted(id)).filter(|_| !is_accepted(plan))
+    }
+
     fn side(&self, plan: PlanId, counts: impl Fn(&TaskCell, &Vote) -> bool) -> Side {
         let cells = self.cx.ledger.tasks(plan, 0..self.plans[&plan].header.tasks);
         let votes = cells.flat_map(|(_, cell)| cell.votes.iter().map(move |vote| (cell, vote)));

@@ -1,21 +1,54 @@
 //! Which results of revisions and redos a repeat should read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
-use super::Directory;
+use rangemap::RangeSet;
+
+use super::{Chain, Directory};
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::deeds::Act;
+use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::node::context::Context;
-use crate::plan::{Plan, Renewal, Versions};
-use crate::time::{Millis, SOL};
+use crate::plan::{Chooser, Doings, Plan, Renewal, Repeat, Versions};
+use crate::time::Millis;
 
 /// The plans that may have newer results for a repeat's inputs.
 #[derive(Debug, Default, PartialEq)]
 pub struct Sources {
     revisions: BTreeSet<PlanId>,
-    /// Each with those of its tasks that a planner has taken back.
-    redos: BTreeMap<PlanId, Vec<Range<u32>>>,
+    /// Those that it may read.
+    redos: BTreeSet<PlanId>,
+    /// If there are any, the date and the tasks that are taken back of each plan that bears on them.
+    doings: BTreeMap<PlanId, (Millis, RangeSet<u32>)>,
+}
+
+impl Doings for Sources {
+    fn date(&self, plan: PlanId) -> Option<Millis> {
+        self.doings.get(&plan).map(|it| it.0)
+    }
+
+    fn is_taken_back(&self, task: TaskId) -> bool {
+        self.doings.get(&task.plan).is_some_and(|it| it.1.contains(&task.index))
+    }
+}
+
+/// The recorded time of a submission. The record can come later than its plan, and early releases kept none.
+fn recorded(cx: &Context, plan: PlanId) -> Option<Millis> {
+    cx.ledger.deeds(plan).filter(|it| it.act == Act::Submit).map(|it| it.at).min()
+}
+
+/// A replaced task counts only if its withdrawal holds for its copies.
+fn is_taken_back(cell: &TaskCell) -> bool {
+    match cell.withdrawn() {
+        Some(it) => !cell.is_replaced() || it.copies_from != Withdrawal::NO_COPIES,
+        None => cell.cancelled() && !cell.closed && !cell.is_replaced(),
+    }
+}
+
+/// How the names begin that a redo makes again.
+fn redone_prefixes(redo: &Plan) -> impl Iterator<Item = &[u8]> {
+    let prefixes = redo.outputs_outline().prefixes();
+    prefixes.map(|it| it.get(redo.def().name.len() + 1..).unwrap_or_default())
 }
 
 impl Directory {
@@ -29,43 +62,92 @@ impl Directory {
         repeat.renewed(Renewal { round: 1, ..renewal }, &cx.fleet).unwrap_or(repeat)
     }
 
-    pub fn sources(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Sources {
-        let Some(schedule) = repeat.def().repeat() else { return Sources::default() };
-        // A planner who knew of a redo would have named it. The first repeat can begin a day after that.
-        let since = self.standing.chain(schedule.standing).map_or(Millis::MAX, |chain| {
-            let day = schedule.start.map_or(0, |it| it.day.min(SOL));
-            let deeds = cx.ledger.deeds(PlanId(schedule.standing));
-            let submissions = deeds.filter(|it| it.act == Act::Submit).map(|it| it.at);
-            let latest = chain.beginning_of(schedule.first).saturating_sub(day).min(chain.noted);
-            submissions.fold(latest, Millis::min)
-        });
-        let read = earlier.def().renewal().into_iter().flat_map(|it| it.substitutes.iter());
-        let read = read.filter(|(written, name)| !name.starts_with(&**written));
-        let in_use = read.filter_map(|(_, name)| Some(self.first_of(self.producer_of(name)?.plan)));
-        let mut redone = BTreeSet::from_iter(in_use);
-        let mut sources = Sources::default();
-        let may_supply = |id: PlanId| {
-            self.get(&id).is_some_and(|it| it.plan.outputs_outline().meets(repeat.inputs_outline()))
+    /// When a known plan was submitted. Its header tells only when it begins.
+    pub fn date(&self, cx: &Context, plan: PlanId) -> Millis {
+        recorded(cx, plan).unwrap_or_else(|| self[&plan].header.submitted)
+    }
+
+    /// The names for which a repeat may read this dataset, or those under this prefix, each with the redo
+    /// that leads there from the name before. The first is its own.
+    pub fn stands_for<'n>(&self, name: &'n str) -> Vec<(&'n str, Option<PlanId>)> {
+        let mut names = vec![(name, None)];
+        let plain = name.rsplit_once('@').map(|it| it.0).filter(|_| self.has_revisions());
+        names.extend(plain.map(|it| (it, None)));
+        for mut name in [name].into_iter().chain(plain) {
+            let redone = |name: &'n str, id| {
+                let known = self.get(&id)?;
+                let old = name.strip_prefix(&known.header.name)?.strip_prefix('/')?;
+                known.plan.def().redone().filter(|_| !old.is_empty()).map(|_| (old, Some(id)))
+            };
+            let makers = |name: &str| match name.ends_with('/') {
+                true => self.makers_under([name.as_bytes()]),
+                false => self.producers(name).map(|it| it.plan).collect(),
+            };
+            while let Some(next) = makers(name).into_iter().find_map(|id| redone(name, id)) {
+                names.push(next);
+                name = next.0;
+            }
+        }
+        names
+    }
+
+    /// Whether the records show that a standing plan's planner could have named the redo, and did not.
+    pub(super) fn passes_over(&self, cx: &Context, repeat: &Repeat, redo: PlanId) -> bool {
+        recorded(cx, PlanId(repeat.standing)).is_some_and(|since| self.date(cx, redo) < since)
+    }
+
+    fn is_redo(&self, plan: PlanId) -> bool {
+        self.get(&plan).is_some_and(|it| it.plan.def().redone().is_some())
+    }
+
+    /// The redos that a repeat may follow. Any other plan reads just what it names.
+    fn redos_for(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Option<BTreeSet<PlanId>> {
+        let schedule = repeat.def().repeat()?;
+        // It was submitted by the end of the day on which its first repeat begins.
+        let at_the_latest = |chain: &Chain| {
+            let day = schedule.start.map_or(0, |it| it.day);
+            chain.beginning_of(schedule.first).saturating_add(day).min(chain.noted)
         };
-        for (&(_, redo), &of) in self.standing.redos.range((since, PlanId([0; 8]))..) {
-            if redone.contains(&of) || may_supply(of) {
-                redone.insert(redo);
-            }
-        }
-        for redo in redone {
-            let Some(known) = self.get(&redo) else { continue };
-            let cells = cx.ledger.tasks(redo, 0..known.header.tasks).filter(|(_, it)| {
-                !it.is_replaced() && (it.withdrawn().is_some() || it.cancelled() && !it.closed)
-            });
-            sources.redos.insert(redo, cells.map(|(tasks, _)| tasks).collect());
-            if self.has_revisions() {
-                sources
-                    .revisions
-                    .extend(self.revisions_under(known.plan.outputs_outline().prefixes()));
-            }
-        }
+        let guess = || self.standing.chain(schedule.standing).map_or(Millis::MAX, at_the_latest);
+        let since = recorded(cx, PlanId(schedule.standing)).unwrap_or_else(guess);
+        let may_supply = |id: &PlanId| {
+            let agree = |a: &[u8], b: &[u8]| a.starts_with(b) || b.starts_with(a);
+            self.get(id).is_some_and(|it| {
+                redone_prefixes(&it.plan).any(|old| {
+                    repeat.inputs_outline().prefixes().any(|input| agree(input, old))
+                        || self.makers_under([old]).iter().any(|it| it != id && self.is_redo(*it))
+                })
+            })
+        };
+        let newer = self.standing.redos.iter().filter(|it| *it.1 >= since).map(|it| *it.0);
+        let read = earlier.def().renewal().into_iter().flat_map(|it| it.substitutes.values());
+        let in_use = read.flat_map(|name| self.stands_for(name)).filter_map(|it| it.1);
+        let in_use = in_use.filter(|&redo| !self.passes_over(cx, schedule, redo));
+        Some(newer.filter(may_supply).chain(in_use).collect())
+    }
+
+    pub fn sources(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Sources {
+        let Some(redos) = self.redos_for(cx, repeat, earlier) else { return Sources::default() };
+        let mut sources = Sources { redos, ..Sources::default() };
         if self.has_revisions() {
             sources.revisions.extend(self.revisions_under(repeat.inputs_outline().prefixes()));
+        }
+        let mut open = Vec::from_iter(sources.redos.iter().copied());
+        open.extend(sources.revisions.iter().filter(|_| !sources.redos.is_empty()));
+        while let Some(id) = open.pop() {
+            let Some(known) = self.get(&id).filter(|_| !sources.doings.contains_key(&id)) else {
+                continue;
+            };
+            let cells = cx.ledger.tasks(id, 0..known.header.tasks);
+            let taken_back = cells.filter(|it| !it.0.is_empty() && is_taken_back(it.1));
+            sources.doings.insert(id, (self.date(cx, id), taken_back.map(|it| it.0).collect()));
+            if known.plan.def().redone().is_some() {
+                let (read, made) = (known.plan.inputs_outline(), known.plan.outputs_outline());
+                let around =
+                    read.prefixes().chain(made.prefixes()).chain(redone_prefixes(&known.plan));
+                let bears_on_it = |&it: &PlanId| self.revision(it).is_some() || self.is_redo(it);
+                open.extend(self.makers_under(around).into_iter().filter(bears_on_it));
+            }
         }
         sources
     }
@@ -80,7 +162,7 @@ impl Directory {
         sources: &Sources,
     ) -> Renewal {
         let (mut found, mut open) = (BTreeMap::new(), Vec::from_iter(sources.revisions.clone()));
-        open.extend(sources.redos.keys());
+        open.extend(sources.doings.keys());
         while let Some(id) = open.pop() {
             if !found.contains_key(&id)
                 && !self.is_outvoted(id)
@@ -91,8 +173,8 @@ impl Directory {
             }
         }
         let versions = Versions::new(found.iter().map(|(&id, plan)| (id, &**plan)).collect());
-        // The plain names that may stand for each input.
-        let mut options = BTreeMap::<String, BTreeSet<String>>::new();
+        // The plain names under which redos make each input again.
+        let mut options = BTreeMap::<String, Vec<String>>::new();
         let kept = earlier.def().renewal();
         for written in kept.iter().flat_map(|it| it.substitutes.keys()) {
             options.extend(repeat.is_written_input(written).then(|| (written.clone(), [].into())));
@@ -102,28 +184,22 @@ impl Directory {
             options
                 .extend(names.filter(|it| repeat.is_written_input(it)).map(|it| (it, [].into())));
         }
-        for (id, taken_back) in &sources.redos {
-            let Some(redo) = found.get(id) else { continue };
-            let is_wanted = |task: &u32| !taken_back.iter().any(|it| it.contains(task));
-            for name in (0..redo.task_count()).filter(is_wanted).map(|task| redo.name(task)) {
+        for redo in sources.redos.iter().filter_map(|id| found.get(id)) {
+            for name in (0..redo.task_count()).map(|task| redo.name(task)) {
+                let names = self.stands_for(&name).into_iter();
+                let mut names =
+                    names.take_while(|it| it.1.is_none_or(|it| sources.redos.contains(&it)));
                 // A repeat that names the redo too means to tell them apart.
-                if let Some(written) = self.redone_input(repeat, *id, &name)
-                    && !repeat.is_written_input(&name)
-                {
-                    options.entry(written.into()).or_default().insert(name);
+                if let Some((written, Some(_))) = names.find(|it| repeat.is_written_input(it.0)) {
+                    options.entry(written.into()).or_default().push(name.clone());
                 }
             }
         }
-        let mut renewal = Renewal::default();
-        for (written, redone) in options {
-            let before = earlier.def().substitute(&written);
-            let date = |task: TaskId, name: &String| {
-                (*name != written).then(|| self[&task.plan].header.submitted)
-            };
-            let latest = redone.iter().chain([&written]).map(|plain| versions.latest(plain));
-            let newest = latest.collect::<Result<Vec<_>, _>>().map(|all| {
-                all.into_iter().flatten().max_by_key(|it| (date(it.task, &it.name), it.task))
-            });
+        let (mut renewal, mut chooser) =
+            (Renewal::default(), Chooser::new(&versions, sources, &cx.fleet));
+        for (written, redos) in options {
+            let (before, newest) =
+                (earlier.def().substitute(&written), chooser.choose(&written, &redos));
             match newest {
                 Ok(newest) if before.is_none_or(|it| self.producer_of(it).is_some()) => {
                     let Some(newest) = newest.filter(|it| it.name != written) else { continue };
@@ -140,12 +216,5 @@ impl Directory {
             }
         }
         renewal
-    }
-
-    /// The repeat's input of which this output of the redo is a new run, perhaps through other redos.
-    fn redone_input<'n>(&self, repeat: &Plan, redo: PlanId, name: &'n str) -> Option<&'n str> {
-        let def = self.get(&redo)?.plan.def();
-        let (of, old) = (def.redone()?, name.strip_prefix(&def.name)?.strip_prefix('/')?);
-        if repeat.is_written_input(old) { Some(old) } else { self.redone_input(repeat, of, old) }
     }
 }

@@ -1,6 +1,6 @@
 //! The *chain* of repeats that is known of each standing plan.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -24,8 +24,8 @@ pub struct Standing {
     pub files: BTreeMap<StandingId, StandingId>,
     /// The repeats that have yet to begin, each with when it does in mission time.
     pub pending: BTreeMap<PlanId, Millis>,
-    /// The known redos by their dates, each with the plan that it redoes.
-    pub redos: BTreeMap<(Millis, PlanId), PlanId>,
+    /// The known redos, each with its [date](Directory::date).
+    pub redos: BTreeMap<PlanId, Millis>,
     /// The plans that this start found filed and that may be redos, each with how a name that it would
     /// redo begins. They are read only once there is a standing plan.
     pub unread: Vec<(PlanId, Box<[u8]>)>,
@@ -284,17 +284,17 @@ impl Directory {
     ) -> impl Iterator<Item = &Repeat> {
         // A plan that has ended may be dozing, and is not woken.
         let going = self.standing.chains.values().filter(|it| it.next_to_make(cx, 0).is_some());
+        let names = LazyCell::new(move || self.stands_for(text));
         let readers = going.filter(move |chain| {
             let next = |from| chain.next_to_make(cx, from);
+            let is_followed = |redo| !self.passes_over(cx, &chain.latest.1, redo);
             self.get(&chain.latest.0).is_some_and(|known| {
-                // They will read the result of a revision or redo in place of the one that they name.
-                let redone = known.plan.written_as(text).filter(|&it| it != text);
-                let plain = text.rsplit_once('@').map(|it| it.0).filter(|_| self.has_revisions());
-                [text]
-                    .into_iter()
-                    .chain(plain)
-                    .chain(redone)
-                    .any(|it| reads(&known.plan, it, &next))
+                let read = names.iter().position(|it| reads(&known.plan, it.0, &next));
+                read.is_some_and(|at| names[..=at].iter().filter_map(|it| it.1).all(is_followed))
+                    || known
+                        .plan
+                        .written_as(text)
+                        .any(|it| it != text && reads(&known.plan, it, &next))
             })
         });
         readers.map(|chain| &chain.latest.1)

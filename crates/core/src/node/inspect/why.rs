@@ -5,7 +5,7 @@ mod coverage;
 use std::collections::BTreeMap;
 
 use super::{Dataset, Inspector, Unreadable};
-use crate::ids::{NameKey, NodeId, TaskId};
+use crate::ids::{NameKey, NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
 use crate::node::Node;
@@ -84,6 +84,8 @@ pub enum Wait {
     Term(Vec<NodeId>),
     /// Word that no other plan of its file was accepted, from these nodes if this one can tell.
     Rival(Vec<NodeId>),
+    /// The definition of this plan, which may be of the same file.
+    UnreadRival(PlanId),
     /// A node that has both of two runs that got votes, and finds them the same.
     Comparison,
     /// This many more votes, from among these members of the open term.
@@ -304,7 +306,9 @@ impl Inspector<'_> {
             return Wait::Term(terms.parties().into_iter().collect());
         };
         let Node { cx, plans, acceptance, .. } = self.node;
-        if let Some(nodes) = acceptance.rivalry(cx, plans).awaited(task.plan) {
+        if let Some(plan) = acceptance.rivalry(cx, plans).unread_rival(task.plan) {
+            return Wait::UnreadRival(plan);
+        } else if let Some(nodes) = acceptance.rivalry(cx, plans).awaited(task.plan) {
             return Wait::Rival(nodes);
         }
         let votes = || cell.binding_votes().filter(|vote| vote.term == base.term.id);

@@ -32,6 +32,12 @@ impl PlansMut<'_> {
                 self.review_whole(member);
             }
         }
+        // They may have had no votes while this node could not tell them from it.
+        let namesakes = self.plans.named(&self.plans[&id].header.name);
+        for other in Vec::from_iter(namesakes.filter(|it| *it != id && self.plans.contains_key(it)))
+        {
+            self.review_whole(other);
+        }
     }
 
     fn review_whole(&mut self, plan: PlanId) {

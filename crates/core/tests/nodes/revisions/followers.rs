@@ -342,8 +342,7 @@ fn a_revised_plans_result_is_not_made_again_at_the_cost_of_an_old_reader() {
 }
 
 #[test]
-#[should_panic(expected = "the file only leaves tasks out")]
-fn known_issue_a_drop_that_crossed_a_revision_is_settled_by_the_file_that_dropped_it() {
+fn a_drop_that_crossed_a_revision_is_settled_by_the_file_that_dropped_it() {
     let mut bench = Bench::new();
     let without = small("p", &[("mesh", "2", &[])]);
     let with = |word| small("p", &[("mesh", "1", &[]), ("map", word, &["mesh"])]);
@@ -354,5 +353,32 @@ fn known_issue_a_drop_that_crossed_a_revision_is_settled_by_the_file_that_droppe
     meet(&mut bench);
     let map = latest(&bench, p)[1].task;
     assert!(bench.hosts[0].node.inspect(0).taint().validity(map).outdated.is_some());
-    assert_eq!(revise(&mut bench, 0, p, without), Ok([1, 0, 1]));
+    assert_eq!(revise(&mut bench, 0, p, without.clone()), Ok([1, 0, 1]));
+    for _ in 0..5 {
+        meet(&mut bench);
+        bench.wait(SOL);
+        bench.restart(0, bench.hosts[0].disk.clone());
+    }
+    for node in [0, 1] {
+        assert!(
+            bench.hosts[node].node.inspect(0).latest("map").is_err_and(|it| it.names.is_empty())
+        );
+        assert_eq!(revise(&mut bench, node, p, without.clone()), Ok([1, 0, 0]));
+    }
+}
+
+#[test]
+fn a_withdrawal_by_node_finds_every_version_that_a_task_has_had() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let routes = |word| small("q", &[("route", word, &["mesh"])]);
+    let (p, q) = (bench.submit(0, &meshes("1")), bench.submit(0, &routes("1")));
+    let mut versions = vec![latest(&bench, q)[0].task];
+    for (plan, file) in [(q, routes("2")), (p, meshes("2")), (q, routes("3"))] {
+        revise(&mut bench, 0, plan, file).unwrap();
+        versions.push(latest(&bench, q)[0].task);
+    }
+    let parts = bench.hosts[0].node.inspect(0).kin(q, None).unwrap().parts_ever(q);
+    let revised = versions[1..].iter().map(|it| (it.plan, vec![it.alone()]));
+    assert_eq!(parts, revised.collect());
 }

@@ -1,11 +1,12 @@
 //! The input of a standing plan is revised or redone.
 
+mod latest;
 mod rounds;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::ids::TaskId;
 use corvid_core::io::Reply;
 use corvid_core::ledger::deeds::{Act, Deed};
 use corvid_core::node::inspect::Taint;

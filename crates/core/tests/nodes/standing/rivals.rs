@@ -1,11 +1,12 @@
 //! Two nodes that cannot talk make plans of one repeat or file, with different versions of its program.
 
 mod across_terms;
+mod unread;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use corvid_core::ids::{NodeId, PlanId, TaskId};
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::task::TaskCell;
 use corvid_core::plan::PlanDef;
 use corvid_core::time::MINUTE;
@@ -23,7 +24,7 @@ fn cut_off_with_new_version(bench: &mut Bench) {
     bench.link(1, 3);
 }
 
-/// The two plans of sol 15, which begins three sols in.
+/// The two plans of sol 20, which begins eight sols in.
 fn made_twice() -> (Bench, Vec<PlanId>) {
     let mut bench = Bench::new();
     bench.link_all();
@@ -35,9 +36,9 @@ fn made_twice() -> (Bench, Vec<PlanId>) {
     bench.drain();
     cut_off_with_new_version(&mut bench);
     let named = |it: &Bench, node: usize, name| it.hosts[node].node.inspect(0).plans_named(name);
-    let latest = named(&bench, 1, "daily-14").pop().or(named(&bench, 1, "daily-13").pop());
+    let latest = named(&bench, 1, "daily-19").pop();
     bench.command(1, Command::TakeOver(latest.unwrap())).unwrap();
-    let both = |it: &Bench| [named(it, 0, "daily-15"), named(it, 1, "daily-15")].concat();
+    let both = |it: &Bench| [named(it, 0, "daily-20"), named(it, 1, "daily-20")].concat();
     assert!(bench.run_until(|it| both(it).len() == 2));
     let plans = both(&bench);
     assert_ne!(plans[0], plans[1]);
@@ -104,8 +105,8 @@ fn a_repeat_that_is_made_twice_has_results_accepted_once() {
         if seed == 0 {
             bench.link_all();
         }
-        while !run_until(&mut bench, |it| it.now > 3 * SOL + 10 * MINUTE) {}
-        assert_one_wins(&mut bench, &plans, ["daily-15", "map/15/1"], seed);
+        while !run_until(&mut bench, |it| it.now > 8 * SOL + 10 * MINUTE) {}
+        assert_one_wins(&mut bench, &plans, ["daily-20", "map/20/1"], seed);
     }
 }
 

@@ -21,7 +21,7 @@ use crate::time::Millis;
 /// What a corrected file comes to.
 #[derive(Debug)]
 pub struct Revised {
-    /// `None` if there is nothing to run.
+    /// `None` if there is nothing to run or to drop.
     pub plan: Option<Plan>,
     /// The tasks that stay as they are, in the file and in the other plans that are touched.
     pub kept: u32,
@@ -64,7 +64,7 @@ struct Drafting<'p> {
 }
 
 /// What a result depends on. The rest of a block only bears on when and where it runs.
-fn work_of(block: &BlockDef) -> impl PartialEq {
+pub(super) fn work_of(block: &BlockDef) -> impl PartialEq {
     let keys = block.keys.iter().filter_map(|key| match key {
         BlockKey::Cores(_) | BlockKey::Memory(_) | BlockKey::Nodes(_) | BlockKey::Editions(_) => {
             None
@@ -400,11 +400,7 @@ impl<'p> Drafting<'p> {
                 .chain(self.spared.take())
                 .collect(),
         };
-        if to_run == 0 && dropped > 0 {
-            let cause =
-                "the file only leaves tasks out, so there is nothing to run; cancel them instead";
-            return Err(PlanError::of_plan(cause.into()));
-        } else if to_run == 0 {
+        if to_run == 0 && dropped == 0 {
             return Ok(revised);
         }
         let replaced = Vec::from_iter(self.replaced.iter().copied());

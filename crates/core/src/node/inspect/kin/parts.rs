@@ -10,7 +10,7 @@ impl Kin {
     /// As sorted ranges of each plan, with every side of a fork. `plan` is the one that the snapshot was
     /// made for. If that is a revision, they are those of its own tasks that still stand.
     pub fn parts(&self, plan: PlanId) -> BTreeMap<PlanId, Vec<Range<u32>>> {
-        let mut tasks = match self.plans().find(|(state, _)| state.id == plan) {
+        let tasks = match self.plans().find(|(state, _)| state.id == plan) {
             Some((_, revision)) if plan != self.first => {
                 let (versions, all) = (self.versions(), 0..revision.task_count());
                 let live = all.flat_map(|index| versions.live(&revision.plain_name(index)));
@@ -21,8 +21,27 @@ impl Kin {
                 Err(_) => self.live().into_iter().map(|it| it.task).collect(),
             },
         };
-        tasks.sort_unstable();
-        let part = |of: &[TaskId]| (of[0].plan, ranges_of(of.iter().map(|task| task.index)));
-        tasks.chunk_by(|a, b| a.plan == b.plan).map(part).collect()
+        by_plan(tasks)
     }
+
+    /// The same, with the tasks of revisions that once stood for the plan's, and have been replaced.
+    pub fn parts_ever(&self, plan: PlanId) -> BTreeMap<PlanId, Vec<Range<u32>>> {
+        let mut parts = self.parts(plan);
+        if plan == self.first {
+            let names = self.versions().names_of(plan);
+            for (state, revision) in self.plans().filter(|it| it.1.def().revision().is_some()) {
+                let versions = names.iter().filter_map(|name| revision.version_of(name));
+                parts.extend(by_plan(
+                    versions.map(|index| TaskId { plan: state.id, index }).collect(),
+                ));
+            }
+        }
+        parts
+    }
+}
+
+fn by_plan(mut tasks: Vec<TaskId>) -> BTreeMap<PlanId, Vec<Range<u32>>> {
+    tasks.sort_unstable();
+    let part = |of: &[TaskId]| (of[0].plan, ranges_of(of.iter().map(|task| task.index)));
+    tasks.chunk_by(|a, b| a.plan == b.plan).map(part).collect()
 }

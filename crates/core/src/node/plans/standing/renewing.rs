@@ -15,11 +15,22 @@ use crate::plan::{Renewal, StandingId};
 impl PlansMut<'_> {
     /// Takes note of a plan that has just been taken up, if repeats may have to read its results.
     pub(super) fn note_source(&mut self, plan: PlanId) {
-        let Some(known) = self.plans.get(&plan) else { return };
-        let (def, submitted) = (known.plan.def(), known.header.submitted);
-        let (redone, is_revision) = (def.redone(), def.revision().is_some());
-        self.plans.standing.redos.extend(redone.map(|of| ((submitted, plan), of)));
-        if redone.is_some() || is_revision {
+        let Some(def) = self.plans.get(&plan).map(|it| it.plan.def()) else { return };
+        let (is_redo, is_revision) = (def.redone().is_some(), def.revision().is_some());
+        if is_redo {
+            let date = self.plans.date(self.cx, plan);
+            self.plans.standing.redos.insert(plan, date);
+        }
+        if is_redo || is_revision {
+            self.plans.standing.review_soon();
+        }
+    }
+
+    /// The record of a submission may have come, by which repeats choose what to read.
+    pub fn deeds_changed(&mut self, plan: PlanId) {
+        if self.plans.standing.redos.contains_key(&plan) {
+            self.note_source(plan);
+        } else if !self.plans.standing.redos.is_empty() {
             self.plans.standing.review_soon();
         }
     }
@@ -86,7 +97,7 @@ impl PlansMut<'_> {
     }
 
     /// Whether a task that may yet run has another input by that. A revision takes along those of a repeat
-    /// that is under way, so they do not count.
+    /// that is under way, so they do not count. A coming one is kept up to date for its own next revision.
     fn would_read_otherwise(&self, id: PlanId, renewal: &Renewal) -> bool {
         let plan = &self.plans[&id].plan;
         let had = plan.def().renewal().into_iter().flat_map(|it| it.substitutes.keys());
@@ -94,14 +105,14 @@ impl PlansMut<'_> {
             plan.def().substitute(written) != renewal.substitutes.get(*written).map(|it| &**it)
         });
         let replaced = std::cell::LazyCell::new(|| self.plans.replaced(id));
-        let may_run = |tasks: Range<u32>| {
-            self.plans.standing.is_pending(id)
-                || self.cx.ledger.tasks(id, tasks).any(|(_, cell)| !cell.cancelled())
-        };
+        let may_run =
+            |tasks: Range<u32>| self.cx.ledger.tasks(id, tasks).any(|(_, cell)| !cell.cancelled());
         changed.any(|written| {
             let mut is_read = false;
             plan.consumers(plan.def().substitute(written).unwrap_or(written), |tasks, _| {
-                is_read = is_read || replaced.gaps(&tasks).any(may_run);
+                is_read = is_read
+                    || self.plans.standing.is_pending(id)
+                    || replaced.gaps(&tasks).any(may_run);
             });
             is_read
         })

@@ -2,10 +2,8 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Stage;
-use corvid_core::record::{Record, RecordKey};
 
 use super::*;
-use crate::bench::Disk;
 
 const ROUNDS: usize = 4;
 
@@ -61,25 +59,6 @@ fn only_one_round_is_accepted_whichever_a_side_of_the_cut_knew_last() {
             assert!(host.node.inspect(0).plans_named("daily-13").iter().eq(&accepted));
         }
     }
-}
-
-/// The header, file and tokens of the plan, as that node has them.
-fn shards_of(plan: PlanId, bench: &Bench, node: usize) -> Disk {
-    let is_its = |key: ShardKey| match key {
-        ShardKey::Header(id) => id == plan,
-        ShardKey::Part(definition, _) => definition.plan == plan,
-        ShardKey::Tasks(batch) => batch.plan == plan,
-        _ => false,
-    };
-    let shards = bench.hosts[node].node.ledger().shards().filter(|it| is_its(it.0));
-    shards.map(|(key, it)| (RecordKey::Shard(key), Record::Shard(key, it.clone()))).collect()
-}
-
-/// Node 2 tells the node just this.
-fn tell(bench: &mut Bench, node: usize, news: &Disk) {
-    bench.restart(2, news.clone());
-    bench.messages_of_a_meeting(2, node);
-    bench.cut(2, node);
 }
 
 /// Each number below the factorial of their count gives another order.

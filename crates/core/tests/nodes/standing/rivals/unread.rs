@@ -1,0 +1,66 @@
+//! Witnesses have the header and tokens of a plan that may be a rival, and lack its definition.
+
+use corvid_core::node::inspect::Wait;
+
+use super::*;
+use crate::bench::Host;
+
+fn tell_all_but_the_definition(bench: &mut Bench, plan: PlanId, nodes: &[usize]) {
+    let mut news = shards_of(plan, bench, 0);
+    news.retain(|key, _| !matches!(key, RecordKey::Shard(ShardKey::Part(..))));
+    regroup(bench, &[]);
+    for &node in nodes {
+        tell(bench, node, &news);
+    }
+}
+
+/// No base names the accepted plan here, as none does once that is filed.
+#[test]
+fn no_vote_is_cast_beside_an_accepted_plan_until_it_is_known_to_be_of_another_file() {
+    for (other, is_rival) in [("map", true), ("chart", false)] {
+        let mut bench = in_a_rollout();
+        (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+        regroup(&mut bench, &[]);
+        let first = bench.submit(0, &file_of("", &["map"]));
+        regroup(&mut bench, &[&[0, 2, 4]]);
+        assert!(bench.accepted.contains_key(&TaskId { plan: first, index: 0 }));
+        tell_all_but_the_definition(&mut bench, first, &[1, 3]);
+        let mut file = file_of("2", &[other]);
+        if !is_rival {
+            file.blocks[0].name = "sketch/{i}".into();
+        }
+        let task = TaskId { plan: bench.submit(1, &file), index: 0 };
+        regroup(&mut bench, &[&[1, 3]]);
+        let Host { node, born, .. } = &bench.hosts[1];
+        assert_eq!(node.ledger().task(task).unwrap().votes.len(), 0, "it has votes");
+        assert_eq!(node.inspect(bench.now - born).wait(task), Wait::UnreadRival(first));
+        regroup(&mut bench, &[&[0, 1, 2, 3, 4]]);
+        assert_eq!(bench.accepted.contains_key(&task), !is_rival);
+    }
+}
+
+/// Two nodes vote for a plan and are lost with its definition. The others get another file of its name.
+fn is_accepted_beside_a_lost_namesake(tasks: u64) -> bool {
+    let mut bench = in_a_rollout();
+    (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    regroup(&mut bench, &[]);
+    let lost = bench.submit(0, &file_of("", &["map"]));
+    regroup(&mut bench, &[&[0, 2]]);
+    tell_all_but_the_definition(&mut bench, lost, &[1, 3, 4]);
+    (0..32).for_each(|_| regroup(&mut bench, &[&[1, 3, 4]]));
+    let blocks = vec![BlockDef { kind_version: "2".into(), ..block("sketch", tasks, &[], false) }];
+    let plan = bench.submit(1, &PlanDef { blocks, ..file_of("2", &[]) });
+    (0..8).for_each(|_| regroup(&mut bench, &[&[1, 3, 4]]));
+    bench.accepted.keys().any(|it| it.plan == plan)
+}
+
+#[test]
+fn a_lost_plan_holds_up_no_namesake_of_another_size() {
+    assert!(is_accepted_beside_a_lost_namesake(1));
+}
+
+#[test]
+#[should_panic(expected = "it waits for the lost definition")]
+fn known_issue_nor_one_of_the_same_size() {
+    assert!(is_accepted_beside_a_lost_namesake(2), "it waits for the lost definition");
+}
