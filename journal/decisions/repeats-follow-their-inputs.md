@@ -30,7 +30,7 @@ A round is a number, and not "reads the newer inputs", because each node must ju
 ## Redos
 
 A redo replaces nothing, and looked like any plan whose outputs begin with its name. It now has a key that names its source. A repeat follows the
-newest revision or redo, but no redo that is cancelled or withdrawn, that is older than the standing plan, or that the file names beside the original.
+[last written](which-input-is-the-latest.md) revision or redo, but no redo that is cancelled or withdrawn, that is older than the standing plan, or that the file names beside the original.
 
 ## What it leaves
 
