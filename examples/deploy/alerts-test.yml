@@ -16,10 +16,11 @@ tests:
       - { series: corvid_flagged_tasks, values: 0x150 1x50 }
       - { series: corvid_node_faulty, values: 0x150 1x50 }
       - { series: corvid_kind_varies, values: _x150 1x50 }
+      - { series: corvid_node_store_apart, values: 0x150 1x50 }
       - { series: corvid_rotten_packs_total, values: 0x150 1x50 }
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 99m, exp_samples: [] }
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 190m, exp_samples: [{ value: 12 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 190m, exp_samples: [{ value: 13 }] }
   - name: A plan that is first heard of with late and flagged tasks alerts for an hour
     interval: 1m
     input_series:

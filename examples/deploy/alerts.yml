@@ -76,6 +76,11 @@ groups:
         expr: max by (kind) (corvid_kind_varies) > 0
         annotations:
           summary: "{{ $labels.kind }} gives other bytes for the same inputs. See `corvid kinds`."
+      - alert: CorvidStoreApart
+        expr: max by (node) (corvid_node_store_apart) > 0
+        for: 15m
+        annotations:
+          summary: "{{ $labels.node }} does not serve all that it has stored. See `corvid nodes`."
       - alert: CorvidDiskRots
         expr: increase(corvid_rotten_packs_total[1d]) > 0 or corvid_damage_found > 0
         annotations:

@@ -14,4 +14,4 @@ To report no free bytes for as long as inodes are lacking was not built. A lande
 **A peer's pack.** At first only puts did this, so such a node saved nothing for others. A fetch that finds no inode now frees one too, from idle cache, and from released data unless it is itself only cache.
 `spare_copies_give_up_their_inodes_for_a_peers_data_too` failed before.
 
-**What is left.** A spent quota is not noticed.
+**What is left.** A spent quota is not noticed. The kernel on which this was tested has no quota format, so no fix could be tried.

@@ -1,5 +1,7 @@
 # A node without its disk runs on a spare store, and brings it along
 
+[A later page](which-store-a-node-runs-on.md) replaces how the disk is judged, and what becomes of a store that is left over.
+
 **The problem.** A node that starts before its data disk is mounted finds an empty folder, as after a wipe. What it confirms there is hidden once the disk comes.
 A tester that is a model lost 10 of 11 confirmed puts when a bind mount dropped out, which the node did not take for a mount.
 

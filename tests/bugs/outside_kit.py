@@ -81,7 +81,7 @@ def as_unit(site, node: str, *writable: Path) -> str:
     home, view = site.home(node), site.dir / "view"
     view.mkdir(exist_ok=True)
     binds = "".join(f"mount --rbind {it} {it}; " for it in (home, *writable))
-    steps = f'mount --bind {home} {view}; {binds}CORVID_BENEATH={view} exec setpriv --bounding-set=-sys_admin {lib.CORVID} "$@"'
+    steps = f'mount --bind {home} {view}; {binds}exec setpriv --bounding-set=-sys_admin {lib.CORVID} "$@"'
     program = lib.write(
         site.dir / "as-unit", f"#!/bin/sh\nexec unshare -m --propagation slave sh -ec '{steps}' sh \"$@\"\n"
     )

@@ -6,12 +6,15 @@
 mod basin;
 #[path = "../../store/tests/store/device.rs"]
 mod device;
+#[path = "mounts/states.rs"]
+mod states;
 #[path = "../../store/tests/store/support.rs"]
 mod support;
 #[path = "../../store/tests/store/tmpfs.rs"]
 mod tmpfs;
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use corvid_api::{Client, NewDataset};
@@ -485,21 +488,53 @@ fn the_spare_folder_cannot_be_the_data_folder() {
     shell(&basin, "grep 'another name' node.log");
 }
 
-/// The test does to the node what systemd does for the unit's two lines.
+fn start_unprivileged(basin: &Basin) -> Child {
+    shell(basin, "rm api-address");
+    let mut node = Command::new("setpriv");
+    node.args(["--bounding-set=-sys_admin", env!("CARGO_BIN_EXE_corvid"), "node"]);
+    node.arg(basin.fleet.node("r1").dir()).spawn().unwrap()
+}
+
+#[test]
+fn a_node_that_may_not_look_beneath_a_first_mount_says_so_until_it_has_the_store() {
+    if in_own_namespace() {
+        let basin = with_a_frame();
+        let _disk = disk_of(&basin);
+        shell(&basin, MOUNT);
+        let says = |text: &str| _ = basin.until("r1", "nodes --stale", |it| it.mentions(text));
+        for is_last in [false, true] {
+            let mut node = start_unprivileged(&basin);
+            let checks = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                says("hidden beneath its data disk");
+                basin.run("r1", "seal raw/").exits(3);
+                if is_last {
+                    shell(&basin, "umount --lazy data");
+                    says("r1 runs on a spare store");
+                    shell(&basin, MOUNT);
+                    basin.until("r1", "nodes --stale", |it| it.code == 0 && !it.mentions("store"));
+                    basin.run("r1", "ls --stale").says("raw/last");
+                }
+            }));
+            node.kill().and_then(|()| node.wait()).unwrap();
+            checks.unwrap();
+        }
+    }
+}
+
+/// The test does to the node what systemd does for the unit's `BindPaths`.
 #[test]
 fn the_shipped_unit_shows_a_node_that_is_not_root_what_a_first_mount_has_covered() {
     let unit = include_str!("../../../examples/deploy/corvid.service");
-    let value = |key| unit.lines().find_map(|line| line.strip_prefix(key)).unwrap();
-    let (variable, view) = value("Environment=").split_once('=').unwrap();
-    assert_eq!(value("BindPaths="), format!("/var/lib/corvid:{view}:norbind"));
+    let values = |key| unit.lines().filter_map(move |line| line.strip_prefix(key));
+    let viewed =
+        values("BindPaths=").filter_map(|it| it.strip_suffix(":norbind")?.split(':').next());
+    assert!(viewed.eq(values("ReadWritePaths=").flat_map(str::split_whitespace)));
     as_root(|| {
         let basin = with_a_frame();
         let (dir, view) = (basin.fleet.node("r1").dir(), basin.path("view"));
         let _disk = Tmpfs::mount_with(&dir.join("data"), "size=200m");
-        shell(&basin, &format!("mkdir {view:?}; mount --bind . {view:?}; rm api-address"));
-        let mut node = Command::new("setpriv");
-        node.args(["--bounding-set=-sys_admin", env!("CARGO_BIN_EXE_corvid"), "node"]).arg(dir);
-        let mut node = node.env(variable, &view).spawn().unwrap();
+        shell(&basin, &format!("mkdir {view:?}; mount --bind . {view:?}"));
+        let mut node = start_unprivileged(&basin);
         let listed = basin.until("r1", "ls --stale", |ran| ran.code == 0);
         node.kill().and_then(|()| node.wait()).unwrap();
         assert!(listed.mentions("raw/last"), "a confirmed put is hidden");

@@ -1,101 +1,120 @@
-//! Opening a node's store, if it is the node's own, with all that a [spare one](crate::mount) holds.
+//! Opening a node's store, if it is the node's own, with all that its [side stores](crate::mount) hold.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::mpsc;
-use std::time::Duration;
 
 use corvid_core::ids::StartId;
 use corvid_core::io::Write;
 use corvid_core::migrate::{joined, migrate, stored_charters};
 use corvid_core::record::Record;
-use corvid_core::vault::Vault;
+use corvid_core::vault::{PackSet, Vault};
 use corvid_formats::Source;
 use corvid_store::{Damage, Opened};
 
 use crate::charter::Charter;
 use crate::error::Error;
-use crate::handle::{Handle, Input};
+use crate::handle::Input;
+use crate::leftover::{Leftover, Rest};
 use crate::mount::{Mount, remove_scratch};
 use crate::setup::Setup;
 
-/// How often a node looks for room for the rest of a spare store.
-const RETRY: Duration = Duration::from_secs(3600);
-
-/// Why some of the spare store is left.
-#[derive(Clone, Copy)]
-pub enum Leftover {
-    NoRoom,
-    /// The cause may have passed after this long.
-    Failed(Duration),
-}
-
+/// Opens the folder that the mount has chosen.
 pub fn open(
     setup: &Setup,
     mount: &mut Mount,
     engine: &mpsc::Sender<Input>,
 ) -> Result<(Opened, Option<Leftover>), Error> {
-    let (data, spare) = (&setup.settings.data, &mount.spare().to_owned());
-    let own_spare = if spare == data { open_spare(setup, spare, engine)? } else { None };
-    let mut opened = own_spare.map_or_else(|| open_own(setup, data, engine), Ok)?;
-    mount.enter(data)?;
-    if spare == data || !spare.exists() {
+    let data = &setup.settings.data;
+    let side = if mount.is_data(data) { None } else { open_side(setup, data, engine)? };
+    let mut opened = side.map_or_else(|| open_own(setup, data, engine), Ok)?;
+    mount.enter()?;
+    if !mount.is_data(data) || !mount.has_more_in_reach() {
         return Ok((opened, None));
     }
-    let (outcome, spare) = (take_in(setup, &mut opened, spare), spare.display());
-    match &outcome {
-        Ok(()) => tracing::warn!(%spare, "took in what the spare store held"),
-        Err(error) => tracing::error!(%spare, %error, "some of the spare store is left for later"),
-    }
+    let leftover = take_in_all(setup, &mut opened, mount);
     // The node starts from what the disk holds now. The first opening has repaired all other damage.
     let mut damage = std::mem::take(&mut opened.damage);
     drop(opened);
-    mount.enter(data)?;
+    mount.enter()?;
     let mut opened = open_own(setup, data, engine)?;
-    mount.enter(data)?;
+    mount.enter()?;
     damage.retain(|it| !matches!(it, Damage::Missing(_)));
     opened.damage.extend(damage);
-    let leftover = outcome.err().map(|error| match error {
-        Error::Store(corvid_store::Error::Full(_)) => Leftover::NoRoom,
-        _ => Leftover::Failed(mount.next_pause()),
-    });
     Ok((opened, leftover))
 }
 
-/// Ends once a new start could take in more.
-pub async fn await_retry(handle: &Handle, leftover: Leftover) {
-    if let Leftover::Failed(pause) = leftover {
-        return tokio::time::sleep(pause).await;
+/// Each side store that comes free serves as the way in for a covered one.
+fn take_in_all(setup: &Setup, own: &mut Opened, mount: &mut Mount) -> Option<Leftover> {
+    let mut leftover = None;
+    for side in mount.sides() {
+        if !side.exists() {
+            mount.uncover(&side);
+        }
+        if !side.exists() {
+            continue;
+        }
+        let (outcome, spare) = (take_in(setup, own, &side), side.display());
+        match outcome {
+            Ok(None) => tracing::warn!(%spare, "took in what the spare store held"),
+            Ok(Some(rest)) => {
+                tracing::error!(%spare, "some of the spare store is left for later, for lack of room");
+                leftover = Some(Leftover::NoRoom(rest));
+            }
+            Err(error) => {
+                tracing::error!(%spare, %error, "some of the spare store is left for later")
+            }
+        }
     }
-    let room = || handle.store().room().unwrap_or(0);
-    let at_first = room();
-    while room() <= at_first {
-        tokio::time::sleep(RETRY.div_f64(handle.settings().time_scale())).await;
-    }
+    leftover.or_else(|| mount.has_more_in_reach().then(|| Leftover::Failed(mount.next_pause())))
 }
 
 /// It may be cut short and done again.
-fn take_in(setup: &Setup, own: &mut Opened, spare: &Path) -> Result<(), Error> {
-    let Some(mut other) = open_spare(setup, spare, &mpsc::channel().0)? else { return Ok(()) };
+fn take_in(setup: &Setup, own: &mut Opened, side: &Path) -> Result<Option<Rest>, Error> {
+    let Some(mut other) = open_side(setup, side, &mpsc::channel().0)? else { return Ok(None) };
+    own.damage.append(&mut other.damage);
     let start = StartId { node: setup.me, nonce: rand::random() };
     let records = migrate(other.committer.all_records()?, start, &setup.fleet).records;
+    // An earlier side store has brought records too.
     let joined = joined(&own.records, own.store.book(), &records);
+    own.records.extend(joined.iter().cloned());
     own.store.apply(joined.into_iter().map(Write::Put).collect());
-    own.committer.commit()?;
-    own.take_packs(&mut other, &records)?;
+    let committed = own.committer.commit();
+    let are_facts_in = committed.is_ok();
+    match committed.and_then(|_| own.take_packs(&mut other, &records, setup.me)) {
+        Err(corvid_store::Error::Full(_)) => {
+            let left = other.committer.all_records()?.into_iter().filter_map(|it| match it {
+                Record::Pack(manifest) => Some((manifest.id, manifest.size())),
+                Record::OpenItem { pack, offset, item, .. } => {
+                    Some((pack, offset + item.blob.size))
+                }
+                _ => None,
+            });
+            // The last item of an open pack tells its size.
+            let mut left = BTreeMap::from_iter(BTreeSet::from_iter(left));
+            let mut own = PackSet::default();
+            own.extend(left.keys().copied().filter(|it| it.start.node == setup.me));
+            left.retain(|&pack, _| own.is_empty() || own.contains(pack));
+            let least_bytes = left.into_values().min().unwrap_or(0);
+            return Ok(Some(Rest { side: side.into(), own, least_bytes, are_facts_in }));
+        }
+        outcome => outcome?,
+    }
     drop(other);
-    remove_scratch(spare);
-    Ok(corvid_store::discard(spare)?)
+    remove_scratch(side);
+    corvid_store::discard(side)?;
+    Ok(None)
 }
 
 /// A store is brought from beneath a mount by its node's name alone. If it is another's, it is set aside.
-fn open_spare(
+fn open_side(
     setup: &Setup,
-    spare: &Path,
+    side: &Path,
     engine: &mpsc::Sender<Input>,
 ) -> Result<Option<Opened>, Error> {
-    match open_own(setup, spare, engine) {
+    match open_own(setup, side, engine) {
         Err(Error::OtherFleet(_) | Error::Moved { .. }) => {
-            let to = corvid_store::set_aside(spare)?;
+            let to = corvid_store::set_aside(side)?;
             tracing::error!(to = %to.display(), "set aside another fleet's store");
             Ok(None)
         }

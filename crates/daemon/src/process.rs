@@ -11,6 +11,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::api::refuse_all;
 use crate::error::Error;
+use crate::leftover::Turns;
 use crate::mount::Mount;
 use crate::settings::Timestamp;
 use crate::setup::Setup;
@@ -18,6 +19,8 @@ use crate::{allocator, panics, start};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// Clients are refused during a pause that is longer.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 
 /// Runs a node until SIGTERM or SIGINT.
 ///
@@ -37,29 +40,35 @@ pub fn run(mut setup: Setup, policy: impl Fn() -> Box<dyn Policy>) -> Result<(),
     if pause > LONGEST_PAUSE {
         tracing::warn!(?pause, "waiting for mission_epoch, which is ahead of the wall clock");
     }
-    let mut mount = Mount::recall(&setup)?;
+    let (mut mount, mut turns, mut keeps_failing) =
+        (Mount::recall(&setup)?, Turns::default(), false);
     loop {
         let sleep = async {
-            tokio::time::sleep(pause).await;
+            tokio::select! {
+                () = tokio::time::sleep(pause) => {}
+                Ok(()) = refuse_all(&api, "the node's store fails"), if keeps_failing => {}
+            }
             wait_for_disk(&mount, &api).await;
         };
         if signals.wait_for(sleep, || setup.refresh()).is_none() {
             return Ok(());
         }
         let began = Instant::now();
-        let outcome = start::run(&mut setup, policy(), &api, &mut signals, &mut mount);
+        let outcome = start::run(&mut setup, policy(), &api, &mut signals, &mut mount, &mut turns);
         mount.leave();
+        let may_recover = mount.may_recover(outcome.as_ref().err());
         match outcome {
-            Err(Error::Store(error)) if error.may_pass() && !signals.stopping => {
+            Err(error) if may_recover && !signals.stopping => {
                 pause = if began.elapsed() > LONGEST_PAUSE { Duration::ZERO } else { pause * 2 };
                 pause = pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+                keeps_failing = pause > LONGEST_SILENCE;
                 tracing::error!(%error, ?pause, "the store failed; starting again from the disk");
             }
             Ok(Some(next)) => {
                 tracing::info!(
                     "starting again, on a newer fleet file or program, or on the data disk"
                 );
-                (setup, pause) = (next, Duration::ZERO);
+                (setup, pause, keeps_failing) = (next, Duration::ZERO, false);
             }
             outcome => return outcome.map(drop),
         }

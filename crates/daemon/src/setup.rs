@@ -249,7 +249,8 @@ impl Setup {
 
     pub fn runner(&self) -> corvid_runner::Settings {
         let settings = &self.settings;
-        let stores = [settings.data.clone(), crate::mount::spare_folder(settings)];
+        let [shared, own] = crate::mount::spare_folders(&settings.keys, &settings.name);
+        let stores = [settings.data.clone(), shared, own];
         let private = stores.iter().flat_map(|it| with_kept_copies(it));
         corvid_runner::Settings {
             speed: self.fleet.node(self.me).speed,

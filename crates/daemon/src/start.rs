@@ -26,6 +26,7 @@ use crate::event_log::{self, EventLog};
 use crate::handle::{Handle, Input, Places, Shared};
 use crate::holding::Holding;
 use crate::jobs::Jobs;
+use crate::leftover::Turns;
 use crate::mail::{Office, Register, open_spool};
 use crate::mount::Mount;
 use crate::process::Signals;
@@ -51,10 +52,10 @@ pub fn run(
     api: &TcpListener,
     signals: &mut Signals,
     mount: &mut Mount,
+    turns: &mut Turns,
 ) -> Result<Option<Setup>, Error> {
     let (to_engine, inputs) = mpsc::channel();
     setup.settings.data = mount.choose()?;
-    let folder = setup.settings.data.clone();
     let (opened, leftover) = opening::open(setup, mount, &to_engine)?;
     let (handle, committer, records) = share(setup, opened, to_engine)?;
     sync_keys_and_settings(&setup.settings);
@@ -67,7 +68,8 @@ pub fn run(
     let runner = Runner::new(setup.runner())?;
     let spool = open_spool(setup, &handle);
     let (store, usage) = (handle.store().clone(), committer.usage()?);
-    let node = panics::on_store(&store, || start_node(setup, &handle, policy, records, usage))?;
+    let mut node = panics::on_store(&store, || start_node(setup, &handle, policy, records, usage))?;
+    node.note_store_trouble(mount.trouble(leftover.as_ref()));
 
     let runtime = runtime(setup)?;
     let mut config = setup.links.clone();
@@ -107,10 +109,7 @@ pub fn run(
             Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions.clone());
         let (same, mut store_moves) = (setup.clone(), false);
         let next_store = async {
-            match leftover {
-                Some(leftover) => opening::await_retry(&handle, leftover).await,
-                None => mount.await_return(&folder).await,
-            }
+            turns.await_next(&handle, mount, leftover.as_ref()).await;
             store_moves = true;
         };
         let ended = async {

@@ -85,7 +85,7 @@ pub fn writable_from_outside() -> io::Result<BTreeSet<PathBuf>> {
 }
 
 /// Each backslash is followed by a byte in three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
+pub fn unescape(field: &[u8]) -> PathBuf {
     let mut parts = field.split(|&it| it == b'\\');
     let mut path = parts.next().unwrap_or_default().to_vec();
     for (digits, rest) in parts.filter_map(|it| it.split_at_checked(3)) {

@@ -1,18 +1,19 @@
 //! Bringing together two stores of one node, such as those on and beneath a disk that was mounted late.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use corvid_protocol::ids::PackId;
+use corvid_protocol::ids::{NodeId, PackId};
 use corvid_protocol::io::Write;
 use corvid_protocol::pack::{Extent, Item, Label};
 use corvid_protocol::record::{Record, RecordKey};
 
 use crate::copied;
-use crate::directory::{self, FORMAT, HEAP};
-use crate::error::{At, Error, Result};
+use crate::directory::{self, DATABASE, FORMAT, HEAP, MOVED};
+use crate::error::{At, Damage, Error, Result};
 use crate::open::Opened;
 use crate::read::Verdict;
 use crate::store::Store;
@@ -24,15 +25,16 @@ const DRAFT: &str = ".part";
 /// Moves this owner's store to a folder that does not exist yet, and says whether there was one.
 ///
 /// `from` may be a mount point, or on another file system. A crash leaves a whole store in at least one place.
+/// The two may then share files, so call [`finish_move`] before opening `from`.
 pub fn relocate(from: &Path, to: &Path, owner: &str) -> Result<bool> {
     if directory::read_owner(from)?.is_none_or(|found| found.name != owner) {
         return Ok(false);
     }
     let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
     let (names, _) = directory::own_and_other_files(from)?;
-    let draft = directory::with_suffix(to, DRAFT);
-    _ = fs::remove_dir_all(&draft);
+    let draft = drop_draft(to);
     let copied = fs::create_dir(&draft).at(&draft).and_then(|()| {
+        require_room(from, &draft)?;
         names
             .iter()
             .try_for_each(|name| link_or_copy(&from.join(name), &draft.join(name), true))?;
@@ -42,19 +44,62 @@ pub fn relocate(from: &Path, to: &Path, owner: &str) -> Result<bool> {
     });
     copied.inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
     directory::sync(&to.with_file_name(""))?;
-    remove(from, &names).map(|()| true)
+    remove(from).map(|()| true)
 }
 
-fn remove(dir: &Path, own_files: &[String]) -> Result<()> {
-    // What is left without this file does not pass for a store that has yet to be moved.
-    directory::remove_if_present(&directory::small_file(dir, FORMAT))?;
-    for path in own_files.iter().map(|name| dir.join(name)) {
+/// Deletes what a crash has left beside this folder, on its way in or out. Gives the name that it had.
+pub fn drop_draft(dir: &Path) -> PathBuf {
+    let draft = directory::with_suffix(dir, DRAFT);
+    _ = fs::remove_dir_all(&draft);
+    draft
+}
+
+/// A copy that cannot fit would only fill the file system for a while.
+fn require_room(from: &Path, to: &Path) -> Result<()> {
+    let [source, target] = [from, to].map(|it| it.metadata().map(|it| it.dev()).ok());
+    let files = fs::read_dir(from.join(HEAP)).into_iter().flatten().flatten();
+    let bytes = files.filter_map(|it| Some(it.metadata().ok()?.blocks() * 512));
+    let fits = source == target || bytes.sum::<u64>() <= directory::available(to)?;
+    if fits { Ok(()) } else { Err(Error::Full(to.into())) }
+}
+
+/// Deletes what a crash has left in `from` of a store that [`relocate`] has made whole in `to`.
+/// If there is any, `clear` first deletes what else the node has there.
+pub fn finish_move(from: &Path, to: &Path, clear: fn(&Path)) -> Result<()> {
+    let inode = |path: PathBuf| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let is_shared =
+        |name| inode(from.join(name)).is_some_and(|it| Some(it) == inode(to.join(name)));
+    let is_linked =
+        inode(from.into()) != inode(to.into()) && [FORMAT, DATABASE].into_iter().any(is_shared);
+    if is_linked || marker(from).exists() {
+        let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
+        clear(from);
+        remove(from)?;
+    }
+    Ok(())
+}
+
+fn marker(dir: &Path) -> PathBuf {
+    directory::with_suffix(&dir.join(FORMAT), MOVED)
+}
+
+fn remove(dir: &Path) -> Result<()> {
+    // While the marker is there, what is left passes neither for a store that has yet to be moved, nor for a damaged one.
+    let (format, marker) = (directory::small_file(dir, FORMAT), marker(dir));
+    if format.exists() {
+        fs::rename(&format, &marker).at(&format)?;
+        directory::sync(dir)?;
+    }
+    let (own_files, _) = directory::own_and_other_files(dir)?;
+    for path in own_files.iter().map(|name| dir.join(name)).filter(|it| *it != marker) {
         if path.is_dir() {
             fs::remove_dir_all(&path).at(&path)?;
         } else {
             directory::remove_if_present(&path)?;
         }
     }
+    directory::sync(dir)?;
+    directory::remove_if_present(&marker)?;
     directory::sync(dir)
 }
 
@@ -68,12 +113,11 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
 
 /// Deletes a store, so that no crash leaves a part of it under its name. Other files are [`set_aside`].
 pub fn discard(dir: &Path) -> Result<()> {
-    let (own, others) = directory::own_and_other_files(dir)?;
+    let (_, others) = directory::own_and_other_files(dir)?;
     if !others.is_empty() {
-        return remove(&set_aside(dir)?, &own);
+        return remove(&set_aside(dir)?);
     }
-    let draft = directory::with_suffix(dir, DRAFT);
-    _ = fs::remove_dir_all(&draft);
+    let draft = drop_draft(dir);
     fs::rename(dir, &draft).at(dir)?;
     directory::sync(&dir.with_file_name(""))?;
     fs::remove_dir_all(&draft).at(&draft)
@@ -102,15 +146,27 @@ struct Arrival<'a> {
 
 impl Opened {
     /// Moves here the packs that the `records` of another store name. What fails to come stays there.
+    /// Those that were made by `me` come first, since no other node may have them, and the urgent before the rest.
     ///
     /// One with a rotten item comes as an open pack of the others, which the node then closes under a new id.
-    pub fn take_packs(&mut self, other: &mut Self, records: &[Record]) -> Result<()> {
+    pub fn take_packs(&mut self, other: &mut Self, records: &[Record], me: NodeId) -> Result<()> {
+        let mut arrivals = Vec::from_iter(arrivals(records));
+        arrivals.sort_by_key(|(pack, it)| {
+            (pack.start.node != me, Reverse(it.items.first().map(|it| it.1.priority)))
+        });
+        let mut lacks_room = false;
         let (whole_here, mut outcome) = (self.store.whole_packs(), Ok(()));
-        for lot in Vec::from_iter(arrivals(records)).chunks(PACKS_A_COMMIT) {
+        for lot in arrivals.chunks(PACKS_A_COMMIT) {
             let mut taken = Vec::new();
             for (pack, arrival) in lot {
+                if lacks_room && pack.start.node != me {
+                    break;
+                }
                 let is_whole = whole_here.contains(*pack);
-                if let Err(error) = self.store.take_pack(&other.store, *pack, arrival, is_whole) {
+                if let Err(error) =
+                    self.store.take_pack(&other.store, *pack, arrival, is_whole, &mut self.damage)
+                {
+                    lacks_room |= pack.start.node == me && matches!(error, Error::Full(_));
                     outcome = outcome.and(Err(error));
                     continue;
                 }
@@ -136,6 +192,7 @@ impl Store {
         pack: PackId,
         arrival: &Arrival,
         replaces: bool,
+        damage: &mut Vec<Damage>,
     ) -> Result<()> {
         // The other's copy is deleted next, so the one here counts only if it verifies now.
         let (sound_here, is_flawed) = match self.salvage(pack) {
@@ -157,7 +214,7 @@ impl Store {
                     sound.push((stager.finish(item.blob.tree)?, label, item));
                 }
                 Verdict::Unreadable => outcome = Err(Error::Mismatch { pack, offset }),
-                Verdict::Wrong => {}
+                Verdict::Wrong => damage.push(Damage::LeftOut(item.name.to_string())),
             }
         }
         let whole = arrival.whole.filter(|_| sound.len() == arrival.items.len());

@@ -120,6 +120,12 @@ impl Node {
         self.work_mut().note_host(processor, release);
     }
 
+    /// Call at each start, before the first event.
+    pub fn note_store_trouble(&mut self, trouble: Option<crate::figures::StoreTrouble>) {
+        self.cx.store_trouble = trouble;
+        self.cx.sync.sweeps.abstain(self.cx.has_hidden_facts(self.cx.me));
+    }
+
     pub fn handle(&mut self, now: Millis, event: Event) {
         self.cx.now = self.cx.now.max(now);
         match event {

@@ -72,7 +72,8 @@ impl Node {
             let told = self.cx.ledger.profile(self.cx.me).map(|it| &it.value.figures);
             is_outdated |= told.is_some_and(|it| it.get(Figure::BareBytes) == Some(0));
         }
-        if is_outdated {
+        // Also once the profile that it wrote on another store has come back.
+        if is_outdated || self.cx.told_store_trouble(self.cx.me) != self.cx.store_trouble {
             self.transport_mut().publish_profile(true);
         }
         while let Some((peer, packs)) = self.storage_mut().next_lot_of_thirds() {

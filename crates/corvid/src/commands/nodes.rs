@@ -101,6 +101,11 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             text.line(format!("{node} has {left:.1} of this sol's {all:.1} slot-hours left"));
         }
     }
+    for NodeStatus { node, store, .. } in nodes.iter().filter(|it| !it.retired) {
+        if let Some(trouble) = store {
+            text.line(format!("{node} {}", trouble.text()));
+        }
+    }
     let short = nodes.iter().filter(|node| node.short_of_links && !node.retired);
     for NodeStatus { node, runway_s, .. } in short {
         text.line(format!(

@@ -28,7 +28,6 @@ use super::view::{self, Answer};
 use super::{Api, put};
 use crate::StageError;
 use crate::handle::{Handle, Stopped};
-use crate::mount::spare_folder;
 
 const LIST_GAP: Duration = Duration::from_secs(5);
 
@@ -80,10 +79,12 @@ pub async fn seal(
     State(api): State<Api>,
     Posted(Seal { prefix, empty, partial, count }): Posted<Seal>,
 ) -> Result<Json<Sealed>> {
+    let me = api.handle.me();
+    let trouble = api.handle.peek(move |node, now| node.inspect(now).store_trouble(me)).await?;
     let command = match count {
         // No peer can tell of what never left the other store.
-        None if !partial && spare_folder(api.handle.settings()).exists() => {
-            let cause = "the data disk is away, or has yet to take in `spare-data`; a seal with its count need not wait";
+        None if !partial && trouble.is_some() => {
+            let cause = "the data disk is away, or lacks some of the node's data, as `corvid nodes` tells; a seal with its count need not wait";
             return Err(refuse(Code::Incomplete, format!("cannot seal {prefix} yet: {cause}")));
         }
         None => Command::Seal(Sealing { prefix: prefix.clone(), empty, partial }),

@@ -8,6 +8,7 @@ use corvid_api::{
     Contact, Done, Health, KindVersion, Lane, NodeStatus, Throttle, Timeline, VERSION, Varying,
     View, ViewQuery,
 };
+use corvid_core::figures::StoreTrouble;
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::node::inspect::Inspector;
@@ -73,6 +74,14 @@ pub fn wakes_in(node: &Inspector, id: NodeId) -> Option<f64> {
     (left > 0 && !is_up() && !node.is_retired(id)).then(|| view::seconds(left))
 }
 
+fn store_trouble(trouble: StoreTrouble) -> corvid_api::StoreTrouble {
+    match trouble {
+        StoreTrouble::OffDisk => corvid_api::StoreTrouble::OffDisk,
+        StoreTrouble::Leftover | StoreTrouble::PacksLeft => corvid_api::StoreTrouble::Leftover,
+        StoreTrouble::Covered => corvid_api::StoreTrouble::Covered,
+    }
+}
+
 /// List the fleet's nodes, with what each last said about itself
 #[utoipa::path(get, path = "/v1/nodes", params(ViewQuery), responses((status = 200, body = View<Vec<NodeStatus>>)))]
 pub async fn nodes(
@@ -109,6 +118,7 @@ pub async fn nodes(
                 failing: node.failing_kinds(id),
                 lacking: node.lacking_kinds(id).map(String::from).collect(),
                 unsure: node.is_unsure(id),
+                store: node.store_trouble(id).map(store_trouble),
                 trust: trusts.get(&id).cloned(),
                 letters: handle.0.mail.letters(id, &correspondents),
                 refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),

@@ -149,6 +149,13 @@ fn add_nodes(page: &mut Page, node: &Inspector) {
     add("node_runway_seconds", "How long until a node must refuse raw data.", &|id| {
         node.report(id).runway
     });
+    let help =
+        "1 for a node that is off its data disk, or has data in a store that it does not serve.";
+    page.family("node_store_apart", "gauge", help);
+    for id in fleet.ids().filter(|&id| !node.is_retired(id)) {
+        let is_apart = u8::from(node.store_trouble(id).is_some());
+        page.sample("node_store_apart", &[("node", &fleet.node(id).name)], is_apart);
+    }
 }
 
 fn add_checks(page: &mut Page, node: &Inspector) {

@@ -149,6 +149,9 @@ pub struct Sweeps {
     is_unsaved: bool,
     #[serde(skip)]
     withholds_signature: bool,
+    /// It signs none, not even its own.
+    #[serde(skip)]
+    abstains: bool,
     /// Whether some that it knows may lack its signature.
     #[serde(skip)]
     owes_signature: bool,
@@ -164,6 +167,7 @@ impl Sweeps {
             under_way: None,
             is_unsaved: false,
             withholds_signature: false,
+            abstains: false,
             owes_signature: false,
         }
     }
@@ -225,8 +229,14 @@ impl Sweeps {
     }
 
     pub fn withhold_signature(&mut self, withholds: bool) {
-        self.withholds_signature = withholds;
-        self.owes_signature |= withholds;
+        self.withholds_signature = withholds || self.abstains;
+        self.owes_signature |= self.withholds_signature;
+    }
+
+    /// For a node that has facts on a disk which is away.
+    pub fn abstain(&mut self, abstains: bool) {
+        self.abstains = abstains;
+        self.withhold_signature(self.withholds_signature);
     }
 
     /// Signs what a peer knew, as one of so many `nodes`, and tells whether that was news. This node must
@@ -253,7 +263,7 @@ impl Sweeps {
     /// next that a ticket calls for. Tells whether it began one.
     pub fn advance(&mut self, nodes: usize, is_retired: impl Fn(NodeId) -> bool) -> bool {
         let mut has_begun = false;
-        while self.ended < self.wanted {
+        while self.ended < self.wanted && !self.abstains {
             let latest = self.known.0.get(&self.me.node);
             match self.own() {
                 Some(own) if usize::from(own.signed.among) > nodes => break,

@@ -17,7 +17,7 @@ fn take_packs(to: &Path, from: &Path) -> Result<()> {
         corvid_store::open(dir, Options { owner, reserve_bytes, log_bytes, on_rot }).unwrap()
     });
     let records = from.committer.all_records().unwrap();
-    to.take_packs(&mut from, &records)
+    to.take_packs(&mut from, &records, id(0).start.node)
 }
 
 /// The names of a store's items, all of which must verify.

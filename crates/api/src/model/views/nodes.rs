@@ -64,6 +64,9 @@ pub struct NodeStatus {
     /// It cannot tell that nothing disturbed a run, so a second run must confirm its scripts' results.
     #[serde(default)]
     pub unsure: bool,
+    /// Only if it does not serve all that it has stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreTrouble>,
     /// Only if it is faulty, or an operator has ruled on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust: Option<crate::Trust>,
@@ -73,6 +76,35 @@ pub struct NodeStatus {
     /// Only for the answering node, if it has refused any since it started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refused_letters: Option<RefusedLetters>,
+}
+
+/// Where data lies that a node has confirmed and does not serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreTrouble {
+    /// On its data disk, which is away, fails or is full. It runs on a spare store.
+    OffDisk,
+    /// In a spare store that its data disk has yet to take in.
+    Leftover,
+    /// Perhaps beneath a disk that was mounted over its data folder.
+    Covered,
+}
+
+impl StoreTrouble {
+    /// It follows the node's name.
+    pub fn text(self) -> &'static str {
+        match self {
+            Self::OffDisk => {
+                "runs on a spare store, and does not serve what is on its data disk; see its log"
+            }
+            Self::Leftover => {
+                "does not serve what is left in its spare store; make room on its data disk, or see its log"
+            }
+            Self::Covered => {
+                "may have a store hidden beneath its data disk; unmount the disk until it runs on a spare store, or delete keys/mount if nothing is there"
+            }
+        }
+    }
 }
 
 impl NodeStatus {

@@ -202,6 +202,9 @@ impl AcceptanceMut<'_> {
                 self.acceptance.panels.add(witnesses);
             }
         }
+        if self.cx.has_hidden_facts(self.cx.me) {
+            return self.acceptance.panels.due.clear();
+        }
         if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_signed, true) {
             self.sign_handover();
         }

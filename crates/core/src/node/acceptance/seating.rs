@@ -38,6 +38,8 @@ pub struct Sighting {
     pub is_destroyed: bool,
     /// Some start of it has answered the highest term.
     pub has_answered: bool,
+    /// Its votes lie in a store that it is not running on, so it answers for no term.
+    pub abstains: bool,
     pub is_overdue: bool,
     /// The fleet file says that it is off for a part of each sol.
     pub sleeps: bool,
@@ -119,7 +121,7 @@ impl Attendance {
             && seen.unlinked_for >= STEADY_GAP
             && seen.silence + STEADY_GAP / 2 >= seen.unlinked_for;
         let is_recent = seen.silence < self.patience && !has_gone;
-        seen.start.is_some() && !seen.is_retired && (seen.is_linked || is_recent)
+        seen.start.is_some() && !seen.is_retired && !seen.abstains && (seen.is_linked || is_recent)
     }
 
     pub fn present(&self, node: NodeId) -> Option<StartId> {
@@ -140,7 +142,9 @@ impl Attendance {
 
     /// Whether the nodes that pass the test could let a new term open.
     fn are_enough(&self, terms: &Terms, test: impl Fn(&Sighting) -> bool) -> bool {
-        let start = |node| self.nodes.get(&node).filter(|it| !it.is_retired && test(it))?.start;
+        let start = |node| {
+            self.nodes.get(&node).filter(|it| !it.is_retired && !it.abstains && test(it))?.start
+        };
         terms.are_settled_by(start, |node| self.is_destroyed(node))
     }
 
@@ -192,7 +196,8 @@ impl Attendance {
     /// How many go before this node, if those linked to it cannot accept as things stand, but could
     /// open a term at once. They need not wait to find out whether the convener is gone.
     pub fn turn_to_end_stall(&self, terms: &Terms) -> Option<u64> {
-        let linked = |node| self.nodes.get(&node).filter(|seen| seen.is_linked)?.start;
+        let linked =
+            |node| self.nodes.get(&node).filter(|seen| seen.is_linked && !seen.abstains)?.start;
         let term = terms.opened().filter(|_| terms.proposed.is_empty());
         let works = term.is_some_and(|it| it.has_majority(|seat| linked(seat.node) == Some(seat)));
         let line = self.line(terms);

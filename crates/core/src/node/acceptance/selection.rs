@@ -299,6 +299,7 @@ impl Selection<'_> {
             is_retired: self.cx.is_retired(node),
             is_destroyed: self.cx.ledger.is_destroyed(node),
             has_answered: false,
+            abstains: self.cx.has_hidden_facts(node),
             is_overdue: self.cx.absences.is_overdue(node),
             sleeps: self.cx.fleet.power.of(node).longest_wake().is_some(),
         }

@@ -5,6 +5,7 @@ mod new_disk;
 mod pace;
 mod postmarks;
 mod stage;
+mod stores;
 mod suspects;
 mod tasks;
 mod wakes;
@@ -27,6 +28,7 @@ use self::wall::WallClock;
 use super::signals::Signal;
 use crate::absence::{Absences, Timetable};
 use crate::book::Register;
+use crate::figures::StoreTrouble;
 use crate::fleet::{Fleet, Forecast, NodeSpec};
 use crate::ids::{NodeId, StartId};
 use crate::io::{Boot, Effect, Notice, SizeLimits, Step, Write};
@@ -43,6 +45,7 @@ pub struct Context {
     pub kinds_since: Millis,
     /// Its driver cannot tell whether a run was disturbed.
     pub is_unsure: bool,
+    pub store_trouble: Option<StoreTrouble>,
     pub forecast: Arc<Forecast>,
     /// Its contacts of the sols around the present. Routine searches keep to these.
     pub near_forecast: Arc<Forecast>,
@@ -86,6 +89,7 @@ impl Context {
             now: 0,
             kinds_since: 0,
             is_unsure: false,
+            store_trouble: None,
             wall: WallClock::new(boot.wall),
             step: Step::default(),
             signals: VecDeque::new(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Inspector;
+use crate::figures::StoreTrouble;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::values::Profile;
 use crate::node::Shortage;
@@ -78,6 +79,11 @@ impl Inspector<'_> {
     /// The slot time that this node may still spend in this sol, if it has a budget.
     pub fn budget_left(&self) -> Option<Millis> {
         self.node.slots.budget_left(&self.node.cx)
+    }
+
+    /// By the node's last word.
+    pub fn store_trouble(&self, node: NodeId) -> Option<StoreTrouble> {
+        self.node.cx.store_trouble_of(node)
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {

@@ -265,6 +265,7 @@ impl TransportMut<'_> {
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
                 .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))
                 .with(Figure::UndoubtedMinutes, self.cx.undoubted_minutes())
+                .with(Figure::StoreTrouble, self.cx.store_trouble.map(|it| it as u64))
                 .with(Figure::Unsure, self.cx.is_unsure.then_some(1))
                 .with_all(Figure::Program, self.program_digests()),
         };

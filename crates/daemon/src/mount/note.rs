@@ -1,0 +1,171 @@
+//! What a node remembers, beside its keys, of where its data folder has been.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use corvid_store::{FORMAT, MARK};
+use serde::{Deserialize, Serialize};
+
+use super::beneath::identity;
+use super::table::{Layer, Table};
+use crate::settings::{read_toml, replace_file};
+
+const FILE: &str = "mount";
+/// A second name of the store's [`MARK`], where the two can be linked. It tells a store that has been deleted or
+/// moved from one that a mount covers.
+const LINK: &str = "mount.mark";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Note {
+    #[serde(flatten)]
+    disk: Option<Disk>,
+    /// The real path of the data folder.
+    place: PathBuf,
+    /// Tells the folder in which the node last ran, by whatever mounts it is reached, from any copy.
+    folder: Option<String>,
+    /// The same for the folder of keys.
+    keys: Option<String>,
+    /// The [layers](Table::layers) of `place` in which the node has left a store.
+    depths: BTreeSet<usize>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Disk {
+    point: PathBuf,
+    /// It is not the file system of the keys.
+    is_apart: bool,
+    /// As [`Layer::part`]. Releases up to 0.7.0 did not note it, and took any mount for a disk.
+    part: Option<PathBuf>,
+}
+
+/// Numbers of devices change at a boot. `None` where the file system keeps no times of birth.
+fn fingerprint(folder: &Path) -> Option<String> {
+    let found = folder.metadata().ok()?;
+    let born = found.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(format!("{}-{}", found.ino(), born.as_nanos()))
+}
+
+fn is_same(one: &Path, other: &Path) -> bool {
+    identity(one).is_some_and(|it| Some(it) == identity(other))
+}
+
+fn is_apart(table: &Table, layer: &Layer, keys: &Path) -> bool {
+    table.top(&table.real(keys)).is_none_or(|it| it.device != layer.device)
+}
+
+impl Note {
+    pub fn exists(keys: &Path) -> bool {
+        keys.join(FILE).exists()
+    }
+
+    pub fn recall(table: &Table, data: &Path, keys: &Path) -> Self {
+        let (file, place) = (keys.join(FILE), table.real(data));
+        let mut note: Self = read_toml(&file).unwrap_or_default();
+        // The note has come with the keys from wherever that disk is now.
+        note.disk.take_if(|it| table.real(keys).starts_with(&it.point));
+        if table.automount(&place).is_none() && note.missing(table, data, keys).is_some() {
+            // An operator who has since put a store there, or has copied the whole node, wants it used.
+            let born = data.join(FORMAT).metadata().and_then(|it| it.created()).ok();
+            let is_copy = born.is_some() && note.keys.is_some() && note.keys != fingerprint(keys);
+            note.disk
+                .take_if(|_| is_copy || file.metadata().and_then(|it| it.modified()).ok() <= born);
+        }
+        note
+    }
+
+    /// The mount point of the disk that the node has used for this real path.
+    pub fn point(&self, place: &Path) -> Option<&Path> {
+        self.disk.as_ref().map(|it| &*it.point).filter(|it| place.starts_with(it))
+    }
+
+    /// The mount point that the data folder is on, if that lacks its disk.
+    pub fn missing(&self, table: &Table, data: &Path, keys: &Path) -> Option<PathBuf> {
+        let place = table.real(data);
+        if let Some(point) = table.automount(&place) {
+            return Some(point.into());
+        }
+        let (point, disk) = self.point(&place).zip(self.disk.as_ref())?;
+        let layer = table.layers(&place).pop()?;
+        let is_apart = is_apart(table, layer, keys);
+        // A container is given the bare mount point as it would be the disk. But that is a folder further down.
+        let is_further_down =
+            |noted: &PathBuf| layer.part() != noted && layer.part().ends_with(noted);
+        let is_bound_bare = disk.is_apart && !is_apart
+            || layer.point == point && disk.part.as_ref().is_some_and(is_further_down);
+        let is_a_disk = layer.point.starts_with(point) && !is_bound_bare;
+        let is_the_same = match (&self.folder, &disk.part) {
+            (Some(noted), _) => fingerprint(data).as_ref() == Some(noted),
+            (None, Some(_)) => false,
+            (None, None) => {
+                let is_bound = table.top(&place).is_some_and(|it| it.point == point);
+                let is_on_one = is_apart && layer.point.parent().is_some();
+                (is_on_one || is_bound && !is_bound_bare) && data.join(FORMAT).exists()
+            }
+        };
+        (!is_a_disk && !is_the_same).then(|| point.into())
+    }
+
+    /// The node runs in the data folder as it is mounted now.
+    pub fn enter(&mut self, table: &Table, data: &Path, keys: &Path) {
+        let (place, folder) = (table.real(data), fingerprint(data));
+        let layers = table.layers(&place);
+        let depth = layers.len().saturating_sub(1);
+        if place != self.place {
+            self.depths.clear();
+        } else if folder.is_some() && folder == self.folder {
+            self.depths.pop_last();
+        }
+        let (link, of_keys) = (keys.join(LINK), table.layers(&table.real(keys)).pop());
+        if link.metadata().is_ok_and(|it| it.nlink() == 1) {
+            self.depths.retain(|&it| layers.get(it).copied() != of_keys);
+            _ = fs::remove_file(&link);
+        }
+        if layers.last().copied() == of_keys && !is_same(&link, &data.join(MARK)) {
+            _ = [&link, &data.join(MARK)].map(fs::remove_file);
+            let made = File::create(&link).and_then(|_| fs::hard_link(&link, data.join(MARK)));
+            _ = made.or_else(|_| fs::remove_file(&link));
+        }
+        self.depths.retain(|&it| it < depth);
+        self.depths.insert(depth);
+        self.disk = layers.last().filter(|it| it.point.parent().is_some()).map(|it| Disk {
+            point: it.point.clone(),
+            is_apart: is_apart(table, it, keys),
+            part: Some(it.part().into()),
+        });
+        (self.place, self.folder, self.keys) = (place, folder, fingerprint(keys));
+    }
+
+    /// The layer in which the node last ran.
+    pub fn depth(&self) -> usize {
+        self.depths.last().copied().unwrap_or(0)
+    }
+
+    /// The node has seen that it has no store in this layer.
+    pub fn clear(&mut self, depth: usize) {
+        if self.depths.last() == Some(&depth) {
+            self.folder = None;
+        }
+        self.depths.remove(&depth);
+    }
+
+    /// Whether a store of the node may lie beneath the one that it has entered.
+    pub fn has_covered_store(&self) -> bool {
+        self.depths.len() > 1
+    }
+
+    /// Needs no room if the file is right already, since the disk may be full.
+    pub fn save(&self, keys: &Path) -> io::Result<()> {
+        let file = keys.join(FILE);
+        if read_toml(&file).unwrap_or(Self::default()) != *self {
+            replace_file(&file, &toml::to_string(self).map_err(io::Error::other)?)?;
+        }
+        // A start whose disk drops out can leave a store in the bare folder, which must not pass for an operator's.
+        _ = File::open(file).and_then(|it| it.set_modified(SystemTime::now()));
+        Ok(())
+    }
+}
