@@ -100,3 +100,4 @@ The first two [have since been fixed](../bugs/spot-check-seeds-that-fail.md#node
 
 The last cannot be avoided where only that rover and one other node may run its tasks, as in the test. In one history the rover has a stuck bit that just those tasks meet. In the other, just those tasks print the host's name.
 In both, each of the two repeats its own bytes, they differ on those tasks, and they agree on all others. A rule that finds the first blames the second. Where a third node may run them, it could be asked, and that part is a bug.
+It is not enough that the third differs from the rover too, as it does in both histories. It must be compared with the first checker, whose bytes are not posted, and the verdict must wait until it has fetched the inputs. That is not built.

@@ -71,6 +71,8 @@ pub const FIRST_COUNTED_SEED: u64 = 2_005_000_000;
 pub const FIRST_DEVICE_SEED: u64 = 2_030_000_000;
 /// Those that have this one's also have nodes that compute wrongly, and a kind whose bytes vary.
 const FIRST_BAD_NODE_SEED: u64 = 2_040_000_000;
+/// Those of them with this one's millions digit also have such nodes distrusted.
+const FIRST_DISTRUSTED_SEED: u64 = 2_046_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -340,6 +342,9 @@ impl Case {
             }
             if twists.bad_nodes {
                 bad_nodes::vary(dice, &roster, &mut case.options);
+                if seed / 1_000_000 % 10 == FIRST_DISTRUSTED_SEED / 1_000_000 % 10 {
+                    case.whims.extend(bad_nodes::distrust(dice, &scenario, now));
+                }
             }
             if REACTING_SEEDS.contains(&seed) {
                 case.reactions = reactions::draw(dice, &scenario, spans.iter().map(|it| &it.0));

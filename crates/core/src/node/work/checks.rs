@@ -141,7 +141,7 @@ impl WorkMut<'_> {
     fn begin_record(&mut self) {
         let checks = &mut self.work.checks;
         checks.card.kinds.clear();
-        checks.card.began = self.cx.mission_time() / SECOND * SECOND;
+        checks.card.began = self.cx.mission_time().max(self.cx.time_by_disk()) / SECOND * SECOND;
         checks.due.retain(|it| it.run.start.node != self.cx.me || it.purpose == Purpose::Doubt);
     }
 

@@ -1,10 +1,15 @@
 //! Nodes that compute wrongly and kinds whose bytes vary, added to a case that is otherwise as its seed makes it.
 
-use corvid_core::time::Millis;
+use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
+use corvid_core::ledger::trust::Ruling;
+use corvid_core::time::{MINUTE, Millis};
+use corvid_formats::Scenario;
+use corvid_formats::scenario::FaultKind;
 
 use super::{Dice, quoted};
 use crate::swarm::fleet::{Roster, STEADY};
-use crate::{Options, Varying};
+use crate::{Options, Varying, Whim};
 
 const VARYING: &str = "varying";
 
@@ -46,6 +51,22 @@ pub fn add(
             quoted(dice.pick(&[healed, end]) - at),
         );
     }
+}
+
+/// Has operators distrust each node that computes wrongly, and one more, once or twice before `healed`.
+pub fn distrust(dice: &mut Dice, scenario: &Scenario, healed: Millis) -> Vec<Whim> {
+    let any = |dice: &mut Dice| NodeId(dice.index(scenario.fleet.nodes.len()) as u16);
+    let spoils = |kind| matches!(kind, FaultKind::WrongResults { .. } | FaultKind::StuckBit { .. });
+    let bad = scenario.faults.iter().filter(|it| spoils(it.kind)).map(|it| it.node);
+    let mut whims = Vec::new();
+    for node in bad.chain([any(dice)]) {
+        for _ in 0..dice.between(1, 2) {
+            let command = Command::Rule { node, ruling: Ruling::Distrusted };
+            let during = dice.span(MINUTE, healed).min(healed - 1)..healed;
+            whims.push(Whim { during, node: any(dice), command, submission: None });
+        }
+    }
+    whims
 }
 
 /// Gives the nodes up to three processors, and says how the bytes of [`VARYING`] vary.

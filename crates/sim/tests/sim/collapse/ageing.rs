@@ -235,8 +235,9 @@ fn unfinished(more: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
 fn late_tasks_still_count_once_their_plan_is_filed() -> Outcome {
     let plan = "[[tasks]]\nname = 't/{1..5}'\nkind = 'work'\nruntime = '10m'\n\
                 output_size = '1 kB'\ndeadline = '1m'";
-    let mut world = Script::new().landers(1).submit("lander-1", plan).start();
-    let [lander] = world.ids(["lander-1"]);
+    let mut world = Script::new().landers(3).submit("lander-1", plan).start();
+    let all @ [lander, ..] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
     world.run_until(4 * SOL)?;
     for _ in 0..2 {
         let (states, left_out) = look(&world, lander).recent_states(0);
