@@ -11,12 +11,14 @@ import itertools
 import os
 import subprocess
 import tempfile
+import time
 import typing
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import example
-from corvid import Client, Refused, model
+from corvid import Client, Refused, model, writers
 
 FOLDER = os.environ["CORVID_NODE"]
 
@@ -55,6 +57,35 @@ class ClientTest(unittest.TestCase):
                 camera.write(b" and half")
             self.node.put("unfinished", frame)
         self.assertEqual(self.node.get("unfinished").data, b"half and half")
+
+    def test_a_handle_that_stands_at_its_end_is_not_put(self):
+        with tempfile.TemporaryFile() as on_disk:
+            for name, file in [("end/disk", on_disk), ("end/memory", io.BytesIO())]:
+                self.assertEqual(self.node.put(f"{name}-empty", file)["size"], 0)
+                file.write(b"spectrum")
+                with self.assertRaisesRegex(ValueError, "seek"):
+                    self.node.put(name, file)
+                file.seek(0)
+                self.assertEqual(self.node.put(name, file)["size"], 8)
+
+    def test_a_file_rests_though_its_time_is_set_back_or_it_is_on_a_share(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        frame = folder / "frame"
+
+        def write(*_):
+            with frame.open("ab") as file:
+                file.write(b"part")
+            for path in (frame, folder):
+                os.utime(path, (1e9, 1e9))
+
+        write()
+        # The writer goes on as soon as the put waits.
+        with mock.patch.object(writers, "time", wraps=time) as clock:
+            clock.sleep, clock.time = write, lambda: frame.stat().st_ctime
+            self.assertRaisesRegex(ValueError, "changed", self.node.put, "cut", folder)
+            clock.time = lambda: time.time() + 3600
+            self.enterContext(mock.patch.object(writers, "LOCAL", set()))
+            self.assertRaisesRegex(ValueError, "changed", self.node.put, "cut", frame)
 
     def test_refusals_carry_their_code(self):
         self.node.put("taken", b"one")

@@ -81,6 +81,8 @@ class Upload:
             if not chunk and isinstance(self._file, HTTPResponse) and self._file.length:
                 raise IncompleteRead(b"", self._file.length)
             self.is_reading = False
+            if not chunk and self._start and not self.sent:
+                raise ValueError("the file stands at its end; call seek(0) first")
             if not chunk:
                 return
             self.sent += len(chunk)

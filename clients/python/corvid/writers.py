@@ -1,7 +1,8 @@
 """Telling a finished file from one that is still being written, as `corvid put` does.
 
 Linux refuses a read lease while any process has the file open or mapped for writing. A
-writer that opens it anew for each part shows only in its times.
+writer that opens it anew for each part shows only in its times. Neither a lease nor a
+time says anything of a file that another machine may write, so that one is watched.
 """
 
 import os
@@ -21,22 +22,47 @@ REST_S = 2.0
 BLIND_REST_S = 10.0
 # These refuse a lease that their server has not delegated, with or without a writer.
 REMOTE = {b"nfs", b"nfs4", b"cifs", b"smb3"}
+# The file systems that only this kernel writes to. The command has the same list.
+LOCAL = {
+    *(b"ext2", b"ext3", b"ext4", b"xfs", b"btrfs", b"f2fs", b"zfs", b"bcachefs"),
+    *(b"ubifs", b"jffs2", b"vfat", b"msdos", b"exfat", b"ntfs3"),
+    *(b"tmpfs", b"devtmpfs", b"ramfs", b"rootfs", b"overlay"),
+    *(b"squashfs", b"erofs", b"iso9660", b"proc", b"sysfs"),
+}
+# The most by which a time in whole seconds has been rounded down, as on FAT.
+TICK_S = 2.0
 
 
 def await_finished(files: Iterable[Path | int], rest_s: float) -> None:
-    """Raises `ValueError` if one stays open for writing. The caller must see to it that
-    none changes meanwhile. A descriptor must be open only for reading."""
+    """Raises `ValueError` if one stays open for writing, or changes before it has had its
+    rest. The caller must see to later changes. A descriptor must be open only for reading."""
+    firsts = [(file, os.stat(file)) for file in files]
     began = time.monotonic()
-    for file in files:
+    systems: dict[int, bytes | None] = {}
+    for file, first in firsts:
+        name = file if isinstance(file, Path) else "the file"
+        is_file = stat.S_ISREG(first.st_mode)
+        if not is_file and not stat.S_ISDIR(first.st_mode):
+            continue
+        if first.st_dev not in systems:
+            systems[first.st_dev] = _system(file)
+        system = systems[first.st_dev]
+        # No writer can set the second time back.
+        latest_ns = max(first.st_mtime_ns, first.st_ctime_ns)
+        tick = 0 if latest_ns % 10**9 else TICK_S
+        # Only Linux tells which files are another machine's.
+        has_our_times = system in LOCAL or sys.platform != "linux"
         while True:
-            status, watched = os.stat(file), time.monotonic() - began
-            writer = _has_writer(file) if stat.S_ISREG(status.st_mode) else False
-            still = max(time.time() - status.st_mtime, watched)
+            watched = time.monotonic() - began
+            age = time.time() - latest_ns / 1e9 if has_our_times else 0
+            still = max(max(age, watched) - tick, 0)
+            writer = _has_writer(file, system) if is_file else False
             if writer and watched >= REST_S:
-                name = file if isinstance(file, Path) else "the file"
                 raise ValueError(
                     f"{name} is open for writing; put it once it is closed"
                 )
+            if not writer and _state(os.stat(file)) != _state(first):
+                raise ValueError(f"{name} changed; put it once it is whole")
             if not writer and still >= (BLIND_REST_S if writer is None else rest_s):
                 break
             time.sleep(0.05)
@@ -46,26 +72,41 @@ def is_read_only(descriptor: int) -> bool:
     return fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
 
 
-def _has_writer(file: Path | int) -> bool | None:
-    """`None` if the file is another user's or another machine's."""
+def _state(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _has_writer(file: Path | int, system: bytes | None) -> bool | None:
+    """`None` if the file is another user's, or may be another machine's."""
     if isinstance(file, Path):
         with file.open("rb") as opened:
-            return _has_writer(opened.fileno())
-    if sys.platform != "linux":
+            return _has_writer(opened.fileno(), system)
+    if sys.platform != "linux" or system in REMOTE:
         return None
     try:
         # A writer that comes during the lease raises a signal, and the usual one is fatal.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
     except BlockingIOError:
-        return None if _is_remote(os.fstat(file).st_dev) else True
+        return True
     except OSError:
         return None
     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-    return False
+    return False if system in LOCAL else None
 
 
-def _is_remote(device: int) -> bool:
-    number = b"%d:%d" % (os.major(device), os.minor(device))
-    mounts = map(bytes.split, Path("/proc/self/mountinfo").read_bytes().splitlines())
-    return any(it[2] == number and it[it.index(b"-") + 1] in REMOTE for it in mounts)
+def _system(file: Path | int) -> bytes | None:
+    """The type of its file system. The device would not tell, on btrfs or an overlay."""
+    if sys.platform != "linux":
+        return None
+    descriptor = os.open(file, os.O_PATH) if isinstance(file, Path) else os.dup(file)
+    try:
+        about = Path(f"/proc/self/fdinfo/{descriptor}").read_bytes().split()
+        mount = about[about.index(b"mnt_id:") + 1]
+        mounts = Path("/proc/self/mountinfo").read_bytes().splitlines()
+    except (OSError, ValueError):
+        return None
+    finally:
+        os.close(descriptor)
+    rows = (it for it in map(bytes.split, mounts) if it[0] == mount)
+    return next((it[it.index(b"-") + 1] for it in rows), None)

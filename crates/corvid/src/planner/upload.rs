@@ -121,6 +121,9 @@ impl Source {
             !is_closed,
             "standard input is closed; to store empty data, give /dev/null as the path"
         );
+        let is_at_end = matches!(self, Self::Stdin)
+            && Redirected::stdin().is_some_and(|it| it.offset > 0 && self.least_size() == 0);
+        ensure!(!is_at_end, "standard input stands at the end of its file; go back to the start");
         Ok(())
     }
 
