@@ -105,7 +105,7 @@ pub fn run(args: Args) -> Outcome {
             if follow {
                 return feed(client, folder, output).await;
             }
-            folder.pass(client, &mut report).await?;
+            folder.pass(client, &mut report, false).await?;
             if report.is_empty() && report.unfinished.is_empty() {
                 return Err(Exit::BadInput.because(anyhow!("{} holds no file", path.display())));
             }
@@ -137,19 +137,24 @@ pub fn run(args: Args) -> Outcome {
 
 /// Ends only with an error.
 async fn feed(client: &Client, mut folder: Folder, output: Output) -> Outcome {
+    let mut has_stored = false;
     loop {
         let mut report = Report::new();
-        let outcome = folder.pass(client, &mut report).await;
+        let outcome = folder.pass(client, &mut report, true).await;
+        has_stored |= !report.stored.is_empty();
         if !report.is_empty() {
             report.show(output, State::Local)?;
         }
         let gap = match outcome {
             Ok(()) if report.refused.is_empty() => PASS_GAP,
             Ok(()) => RETRY_GAP,
+            Err(error) if planner::is_credential_refused(&error) => return Err(error),
             Err(error) if planner::is_outage(&error) => {
                 output.note(format!("{error:#}; trying again"));
                 RETRY_GAP
             }
+            // It is too late to say that nothing was changed.
+            Err(error) if has_stored => return Err(Exit::Failed.because(error)),
             Err(error) => return Err(error),
         };
         tokio::time::sleep(gap).await;

@@ -186,6 +186,11 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
     }
 }
 
+/// No repeat with the same credential can succeed.
+pub fn is_credential_refused(error: &anyhow::Error) -> bool {
+    problem_of(error).is_some_and(|it| matches!(it.code, Code::Unauthorized | Code::Forbidden))
+}
+
 fn exit_for(code: Code) -> Exit {
     match code {
         Code::Invalid | Code::Unknown | Code::NameTaken | Code::TooLarge => Exit::BadInput,

@@ -82,7 +82,7 @@ impl Output {
     /// Shows an answer, and how old it is.
     pub fn view<T: Serialize>(self, view: &View<T>, text: impl FnOnce(&mut Table, &T)) -> Outcome {
         self.show(view, |table| text(table, &view.answer))?;
-        self.note(age(&view.as_of));
+        self.sum_up(&age(&view.as_of));
         Ok(Exit::Done)
     }
 
@@ -117,7 +117,7 @@ impl Output {
             io::copy(&mut json, &mut Stdout)?;
         }
         if !Stdout::is_unread() {
-            self.note(format!("{}. {}", words::count(shown, "row"), age(&as_of)));
+            self.sum_up(&format!("{}. {}", words::count(shown, "row"), age(&as_of)));
         }
         Ok(shown)
     }
@@ -146,10 +146,15 @@ impl Output {
         table.print()
     }
 
-    /// Tells a person something that the JSON answer holds anyway.
+    /// Tells something on standard error, also beside a JSON answer.
     pub fn note(self, text: impl AsRef<str>) {
+        note!("{}", printable(text.as_ref()));
+    }
+
+    /// Ends a view with what its JSON has in `as_of`.
+    fn sum_up(self, text: &str) {
         if !self.json {
-            note!("{}", printable(text.as_ref()));
+            self.note(text);
         }
     }
 

@@ -1,17 +1,18 @@
 //! Putting each finished file of a folder as its own dataset.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use corvid_api::{Client, Code, NewDataset, PutOutcome, limits};
+use corvid_api::{Client, Code, NewDataset, Problem, PutOutcome, limits};
 use corvid_core::plan::check_name;
 use corvid_tree::{Stamp, stamp};
 
 use super::Report;
 use super::numbering::Numbering;
-use crate::exit::{Exit, OrBadInput};
+use crate::exit::OrBadInput;
 use crate::planner::upload::writers::{Rest, are_finished, stamp_of};
 use crate::planner::upload::{Source, upload};
 use crate::planner::{self, output};
@@ -30,6 +31,8 @@ pub struct Folder {
     list: Option<PathBuf>,
     /// The files that need no further put while they stay so.
     done: HashMap<String, Stamp>,
+    /// Why the last pass could not put some files, which need not be told again.
+    flaws: HashSet<String>,
 }
 
 #[derive(Clone)]
@@ -52,15 +55,30 @@ impl Folder {
             "--number sets the attribute {OWN_NAME} itself"
         );
         template.name.truncate(template.name.trim_end_matches('/').len());
+        check_name(&format!("{}/0", template.name))?;
         let open = |list| Numbering::open(list).with_context(|| format!("the list {list:?}"));
         let numbering = list.map(open).transpose()?;
         let list = list.map(Path::canonicalize).transpose()?;
-        Ok(Self { path: path.to_owned(), template, numbering, list, done: HashMap::new() })
+        let (done, flaws) = Default::default();
+        Ok(Self { path: path.to_owned(), template, numbering, list, done, flaws })
     }
 
-    /// Puts the files that earlier passes have not, and names those that are unfinished.
-    pub async fn pass(&mut self, client: &Client, report: &mut Report) -> anyhow::Result<()> {
-        let files = self.new_files().or_bad_input()?;
+    /// Puts the files that earlier passes have not, and names those that are unfinished. An entry that can be
+    /// no dataset stops it before anything is stored, unless the folder `is_followed`.
+    pub async fn pass(
+        &mut self,
+        client: &Client,
+        report: &mut Report,
+        is_followed: bool,
+    ) -> anyhow::Result<()> {
+        let (files, odd) = self.new_files().or_bad_input()?;
+        let told = std::mem::take(&mut self.flaws);
+        for flaw in odd {
+            if !is_followed {
+                return Err(flaw).or_bad_input();
+            }
+            self.note_flaw(&flaw, &told, report);
+        }
         let mut puts = Vec::new();
         for (file, is_finished) in files.iter().zip(finished(files.clone()).await?) {
             match is_finished {
@@ -95,8 +113,7 @@ impl Folder {
                     Err(_) if finished(vec![file.clone()]).await? == [false] => {
                         report.unfinished.push(file.inner.clone());
                     }
-                    // Other files may be stored by now, so it is too late to call it bad input.
-                    Err(error) => return Err(Exit::Failed.because(error)),
+                    Err(error) => self.note_flaw(&error, &told, report),
                 },
             }
             let full = batch.len() == limits::ITEMS || batch_bytes > limits::BATCH_BYTES / 2;
@@ -126,6 +143,14 @@ impl Folder {
         }
     }
 
+    fn note_flaw(&mut self, flaw: &anyhow::Error, told: &HashSet<String>, report: &mut Report) {
+        let message = format!("{flaw:#}");
+        if !told.contains(&message) {
+            report.refused.push(Problem { code: Code::Invalid, message: message.clone() });
+        }
+        self.flaws.insert(message);
+    }
+
     fn dataset(&mut self, inner: &str) -> NewDataset {
         let mut new = self.template.clone();
         let number = self.numbering.as_mut().map(|it| it.name(inner));
@@ -134,9 +159,21 @@ impl Folder {
         new
     }
 
-    /// In the order of their names. All are checked before any is stored.
-    fn new_files(&mut self) -> anyhow::Result<Vec<Found>> {
-        let (mut files, mut done) = (Vec::new(), HashMap::new());
+    /// The path within the folder, if the entry can be a dataset.
+    fn inner(&self, path: &Path, metadata: &Metadata) -> anyhow::Result<String> {
+        ensure!(metadata.is_file(), "{path:?} is a link or a special file");
+        let inner = path.strip_prefix(&self.path)?.to_str();
+        let inner = inner.with_context(|| format!("{path:?} is not UTF-8"))?;
+        match self.numbering {
+            None => check_name(&format!("{}/{inner}", self.template.name))?,
+            Some(_) => ensure!(!inner.contains(['\n', '\r']), "{path:?} has a line break"),
+        }
+        Ok(inner.to_owned())
+    }
+
+    /// In the order of their names, and what is wrong with each entry that can be no dataset.
+    fn new_files(&mut self) -> anyhow::Result<(Vec<Found>, Vec<anyhow::Error>)> {
+        let (mut files, mut odd, mut done) = (Vec::new(), Vec::new(), HashMap::new());
         for entry in walkdir::WalkDir::new(&self.path).min_depth(1).sort_by_file_name() {
             let found = entry
                 .map_err(io::Error::from)
@@ -144,6 +181,10 @@ impl Folder {
             let (metadata, path) = match found {
                 // Its writer has renamed or removed it.
                 Err(error) if error.kind() == ErrorKind::NotFound && self.path.is_dir() => continue,
+                Err(error) if self.path.read_dir().is_ok() => {
+                    odd.push(error.into());
+                    continue;
+                }
                 other => other?,
             };
             let is_list = |list: &PathBuf| {
@@ -153,20 +194,16 @@ impl Folder {
             if metadata.is_dir() || self.list.as_ref().is_some_and(is_list) {
                 continue;
             }
-            ensure!(metadata.is_file(), "{path:?} is a link or a special file");
-            let inner = path.strip_prefix(&self.path)?.to_str();
-            let inner = inner.with_context(|| format!("{path:?} is not UTF-8"))?.to_owned();
-            match self.numbering {
-                None => check_name(&format!("{}/{inner}", self.template.name))?,
-                Some(_) => ensure!(!inner.contains(['\n', '\r']), "{path:?} has a line break"),
-            }
-            match stamp(metadata) {
-                stamp if self.done.get(&inner) == Some(&stamp) => _ = done.insert(inner, stamp),
-                stamp => files.push(Found { inner, path, stamp }),
+            match (self.inner(&path, &metadata), stamp(metadata)) {
+                (Err(flaw), _) => odd.push(flaw),
+                (Ok(inner), stamp) if self.done.get(&inner) == Some(&stamp) => {
+                    done.insert(inner, stamp);
+                }
+                (Ok(inner), stamp) => files.push(Found { inner, path, stamp }),
             }
         }
         self.done = done;
-        Ok(files)
+        Ok((files, odd))
     }
 }
 

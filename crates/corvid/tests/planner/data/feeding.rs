@@ -2,9 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use crate::support::Basin;
 
@@ -142,4 +142,67 @@ fn another_users_files_are_watched_together_though_their_times_lie_ahead() {
     // One after another they would take five minutes. Only root can set this up.
     let wrapper = ["timeout", "100", "setpriv", "--bounding-set=-lease", "--inh-caps=-lease"];
     assert_eq!(put_under(&basin, &wrapper[..if are_foreign { 5 } else { 2 }]), Some(0));
+}
+
+#[test]
+fn a_file_rests_though_its_writer_sets_its_time_back() {
+    let basin = Basin::of(1);
+    let began = Instant::now();
+    basin.write("camera/frame", "part");
+    let frame = File::open(basin.path("camera/frame")).unwrap();
+    frame.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    basin.run("r1", "put raw camera --each").exits(0);
+    assert!(began.elapsed() > Duration::from_millis(1900), "{:?}", began.elapsed());
+}
+
+#[test]
+fn the_handle_that_has_just_written_a_file_binds_no_empty_name() {
+    let basin = Basin::of(1);
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(b"spectrum").unwrap();
+    let put = basin.command("put raw -").stdin(file).output().unwrap();
+    assert_eq!(put.status.code(), Some(2));
+    assert!(basin.run("r1", "ls --json").names().is_empty());
+}
+
+/// Follows the folder `camera`, with standard error in the file `log`.
+fn follow(basin: &Basin, options: &str) -> Child {
+    let mut command = basin.command(&format!("put raw camera --each --follow {options}"));
+    command.stdout(Stdio::null()).stderr(File::create(basin.path("log")).unwrap());
+    command.spawn().unwrap()
+}
+
+fn exit_of(mut follower: Child) -> Option<i32> {
+    let began = Instant::now();
+    while follower.try_wait().unwrap().is_none() && began.elapsed() < Duration::from_secs(60) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    follower.kill().and_then(|()| follower.wait()).unwrap().code()
+}
+
+#[test]
+fn a_follower_names_an_odd_file_once_and_never_says_that_it_changed_nothing() {
+    let basin = Basin::of(1);
+    basin.write("camera/0.png", "0");
+    std::os::unix::fs::symlink("0.png", basin.path("camera/latest.png")).unwrap();
+    let mut follower = follow(&basin, "--json");
+    let ended = std::cell::RefCell::new(&mut follower);
+    for count in [1, 2] {
+        basin.until("r1", "ls --json", |it| {
+            assert_eq!(ended.borrow_mut().try_wait().unwrap(), None, "{}", basin.read("log"));
+            it.names().len() >= count
+        });
+        basin.write(&format!("camera/{count}.png"), "frame");
+    }
+    fs::rename(basin.path("camera"), basin.path("gone")).unwrap();
+    assert_eq!(exit_of(follower), Some(1));
+    assert_eq!(basin.read("log").matches("latest.png").count(), 1);
+}
+
+#[test]
+fn a_follower_ends_once_its_credential_is_refused() {
+    let basin = Basin::of(1);
+    basin.write("camera/0.png", "0");
+    basin.write("revoked", "0123456789abcdef0123456789abcdef");
+    assert_eq!(exit_of(follow(&basin, "--credential revoked")), Some(4));
 }
