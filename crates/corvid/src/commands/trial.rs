@@ -84,7 +84,10 @@ async fn try_task(args: &Args, output: Output, scratch: &Path) -> Outcome {
     let mut bench = Bench::new(source, fleet, output, scratch);
     let runs = upstream::run_up_to(args, &plan, task, &mut bench).await?;
     let Some(last) = runs.last().filter(|it| it.job.task.index == task) else {
-        return Ok(Exit::Done);
+        if let Some(out) = args.out.as_ref().filter(|it| it.symlink_metadata().is_ok()) {
+            anyhow::bail!("{} would be empty, so {} is not its output", args.task, out.display());
+        }
+        return output.show(&serde_json::json!({"empty": true}), |_| {});
     };
     keep(args, &last.made)?;
 

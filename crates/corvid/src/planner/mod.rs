@@ -85,14 +85,20 @@ impl Connection {
         outcome.map_err(|error| output.failure(error))
     }
 
-    pub fn client(&self) -> anyhow::Result<Client> {
-        let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        // Either option overrides both variables.
-        let target = match (&self.node, &self.api) {
+    /// A node's folder and an address. Either option overrides both variables.
+    fn target(&self) -> (Option<PathBuf>, Option<String>) {
+        match (&self.node, &self.api) {
             (None, None) => (variable("CORVID_NODE").map(PathBuf::from), variable("CORVID_API")),
             (node, api) => (node.clone(), api.clone()),
-        };
-        let found = match target {
+        }
+    }
+
+    pub fn names_a_node(&self) -> bool {
+        self.target() != (None, None)
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let found = match self.target() {
             (Some(node), None) => Some(local_node(&node)?),
             (None, Some(address)) => {
                 let credential =
@@ -116,6 +122,10 @@ impl Connection {
             .or_bad_input()?
             .with_author(&author.unwrap_or_default()))
     }
+}
+
+fn variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
 }
 
 /// The address of the node with these settings, and the file that holds its credential.

@@ -112,3 +112,61 @@ fn a_trial_names_what_differs_between_two_runs_and_what_was_refused() {
     let ran = trial("ls /var/tmp; echo 1 > $1").says("the sandbox refused it /var/tmp;");
     assert!(!ran.err.contains("other bytes"), "{}", ran.err);
 }
+
+/// Writes `p.toml`, whose blocks each sort their inputs, and a fleet file for it.
+fn write_sorts(basin: &Basin, blocks: &[(&str, &str, &str)]) {
+    let kind = "[kind.sort]\ncommand = ['sort', '-o', '{output}', '/dev/null', '{inputs}']";
+    basin.write("fleet.toml", format!("{FLEET}\n{kind}"));
+    let estimates = "runtime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let blocks = blocks.iter().map(|(name, kind, keys)| {
+        format!("[[tasks]]\nname = '{name}'\nkind = '{kind}'\n{estimates}\n{keys}\n")
+    });
+    basin.write("p.toml", format!("name = 'p'\n{}", String::from_iter(blocks)));
+}
+
+#[test]
+fn a_trial_gives_what_the_fleet_gives_behind_a_gate() {
+    let basin = Basin::of(2);
+    for k in 0..2 {
+        basin.put("r1", &format!("score/{k}"), &format!("{{\"s\":{k}}}"));
+        basin.put("r1", &format!("raw/{k}"), &format!("frame {k}\n"));
+    }
+    let gated = "each.k = '0..1'\ninputs = ['raw/{k}']\n\
+                 when = { input = 'score/{k}', field = 's', above = 0 }";
+    let blocks = [
+        ("mesh/{k}", "sort", gated),
+        ("map", "sort", "inputs = ['mesh/{0..1}']\ngather = true"),
+        ("none", "sort", "inputs = ['mesh/0']\ngather = true"),
+    ];
+    write_sorts(&basin, &blocks);
+    let try_all = || {
+        basin.run("r1", "try p.toml map -o out --json").exits(0).says("without mesh/0");
+        assert_eq!(basin.read("out"), "frame 1\n");
+        assert_eq!(basin.run("r1", "try p.toml none --json").exits(0).json()["empty"], true);
+        basin.run("r1", "try p.toml none -o out").exits(1).says("out is not its output");
+    };
+    try_all();
+    basin.submit("r1", "p", &blocks).exits(0);
+    assert_eq!(basin.run("r1", "get map --timeout 60s").exits(0).out, "frame 1\n");
+    basin.until("r1", "where mesh/0", |it| it.mentions("empty"));
+    try_all();
+}
+
+#[test]
+fn a_trial_waits_for_an_input_that_a_gather_has_done_without() {
+    let basin = Basin::of(1);
+    basin.put("r1", "raw/0", "frame\n");
+    for needed in ["raw/1", "copy"] {
+        let keys = format!("inputs = ['mosaic', '{needed}']");
+        write_sorts(
+            &basin,
+            &[
+                ("copy", "sort", "inputs = ['raw/1']"),
+                ("mosaic", "sort", "inputs = ['raw/0', 'raw/1', 'copy']\ngather = true"),
+                ("map", "sort", &keys),
+            ],
+        );
+        basin.run("r1", "try p.toml map --timeout 0s").exits(3).says("the input raw/1");
+    }
+    basin.run("r1", "try p.toml mosaic --node mistyped").exits(2);
+}
