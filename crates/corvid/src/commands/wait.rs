@@ -5,6 +5,7 @@ use corvid_api::{
     Client, Code, Counts, Error, LatestQuery, PlanQuery, PlanStatus, Stuck, Unread, View,
 };
 use corvid_core::time::Millis;
+use serde::Serialize;
 
 use crate::exit::{Exit, Outcome};
 use crate::planner::patience::{Patience, is_early};
@@ -42,6 +43,14 @@ pub struct Args {
     timeout: Option<Millis>,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a PlanStatus,
+    /// Absent if it was not looked for.
+    unread: Option<&'a Unread>,
 }
 
 /// The failure of another plan's task changes no count of this one.
@@ -134,7 +143,10 @@ pub fn run(args: Args) -> Outcome {
             }
         };
         drop(bar);
-        output.view(&view, super::status::describe)?;
+        let answer = Report { status: &view.answer, unread: arriving.map(|_| &unread) };
+        output.view(&View { as_of: view.as_of.clone(), answer }, |text, report| {
+            super::status::describe(text, report.status)
+        })?;
         if let Some(caveat) = unread.caveat() {
             output.note(format!("warning: {caveat}"));
         }

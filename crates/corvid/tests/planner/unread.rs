@@ -148,3 +148,17 @@ fn the_list_of_plans_does_not_wait_for_a_long_search() {
     let words = format!("status --api {address} --credential {}", node.api.credential.display());
     basin.run("r1", &words).exits(0).says("PROGRESS").says("not counted for p and");
 }
+
+#[test]
+fn a_number_varies_between_rows_that_also_have_a_list_and_json_tells_of_it() {
+    let basin = Basin::of(2);
+    put_and_seal(&basin, "raw/", "0/left 0/right 1/left 1/right 2/left 2/right");
+    let rows =
+        [0, 1].map(|k| (format!("mesh/{k}"), format!("inputs = ['raw/{k}/{{left,right}}']")));
+    basin
+        .submit("r1", "p", &rows.each_ref().map(|(name, keys)| (&**name, "sort", &**keys)))
+        .exits(0);
+    let ended = basin.run("r1", "wait p --timeout 60s --json").exits(1);
+    assert_eq!(ended.json()["answer"]["unread"]["sealed"], 2);
+    assert!(ended.err.contains("raw/2/left"), "{}", ended.err);
+}

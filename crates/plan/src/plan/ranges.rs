@@ -101,7 +101,7 @@ impl Ranges {
 type Tasks<'p> = [(&'p Plan, &'p [Range<u32>])];
 
 /// The ranges that the tasks read under those of these prefixes that hold any input, and those prefixes.
-/// A template is a range by itself, and the names that are written out are one for each kind of task.
+/// A template is a range by itself, and all names together are one for each kind of task.
 pub fn ranges_under<'f>(
     tasks: &Tasks,
     folders: &'f BTreeSet<String>,
@@ -118,16 +118,18 @@ pub fn ranges_under<'f>(
     for &(plan, own) in tasks.iter().take_while(|_| !folders.is_empty()) {
         let mut seen = BTreeSet::new();
         for (tasks, block) in own.iter().flat_map(|it| plan.by_block(it.clone())) {
-            let written_out = by_kind.entry(&block.kind).or_default();
+            let of_kind = by_kind.entry(&block.kind).or_default();
             if let Some(table) = &plan.table {
-                tasks.flat_map(|it| table.inputs(it)).for_each(|name| note(written_out, name));
+                tasks.flat_map(|it| table.inputs(it)).for_each(|name| note(of_kind, name));
             } else if seen.insert(block.tasks.start) {
                 for (_, input) in &plan.locate(tasks.start).0.inputs {
                     let mut own = Family::default();
-                    let family = if input.holes.is_empty() { &mut *written_out } else { &mut own };
                     for folder in input.folders_around(folders) {
                         let _ = input.starting_with(folder, &mut |name| {
-                            note(family, name);
+                            note(of_kind, name);
+                            if !input.holes.is_empty() {
+                                own.add(name);
+                            }
                             ControlFlow::<()>::Continue(())
                         });
                     }
