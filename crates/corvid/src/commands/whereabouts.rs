@@ -63,8 +63,14 @@ fn describe(elsewhere: &Elsewhere) -> [String; 2] {
         return [output::marks([(true, "saved"), (true, ABSENT)]), words::list(&saved.keepers)];
     }
     let stage = state.map(TaskState::as_str);
-    let marks =
-        [(stage.is_some(), stage.unwrap_or_default()), (*released, "released"), (true, ABSENT)];
+    let marks = [
+        (stage.is_some(), stage.unwrap_or_default()),
+        (elsewhere.withdrawn, "withdrawn"),
+        (elsewhere.replaced, "replaced"),
+        (elsewhere.outdated, "outdated"),
+        (*released, "released"),
+        (true, ABSENT),
+    ];
     let verb = if state.is_some() { "made on" } else { "expected on" };
     let source = source.iter().map(|node| format!("{verb} {node}"));
     let destinations =

@@ -68,3 +68,17 @@ fn a_cancel_counts_only_what_it_changes_and_a_retry_undoes_all_of_it() {
         assert_eq!(marked_rows(), rows, "{order}");
     }
 }
+
+#[test]
+fn a_node_that_lacks_a_result_marks_it_all_the_same() {
+    let basin = Basin::of(2);
+    let blocks = [("bad", "copy", "inputs = ['never']"), ("old", "copy", "inputs = ['never']")];
+    basin.submit("r1", "p", &blocks).exits(0);
+    basin.run("r1", "withdraw p bad --reason dust").exits(0);
+    basin.run("r1", "where bad").exits(3).says("withdrawn");
+    assert!(!basin.run("r1", "where old").mentions("withdrawn"));
+    basin.submit("r1", "q", &[("map", "copy", "inputs = ['never']")]).exits(0);
+    basin.write("plan.toml", basin.read("plan.toml").replace("never", "later"));
+    basin.run("r1", "submit plan.toml --revises q").exits(0);
+    basin.run("r1", "where map").exits(3).says("replaced");
+}

@@ -74,7 +74,11 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
         None if may_be_gone || saved.is_some() || lost_with.is_some() => Default::default(),
         None => return None,
     };
+    let validity = node.producer(name).map(|it| node.taint().validity(it)).unwrap_or_default();
     Some(Elsewhere {
+        withdrawn: validity.withdrawn,
+        replaced: validity.replaced,
+        outdated: validity.outdated.is_some(),
         state: stage.map(view::task_state),
         source: source.map(|id| view::peer(node, id)),
         destinations: destinations.into_iter().map(|id| view::peer(node, id)).collect(),

@@ -103,6 +103,13 @@ pub struct Elsewhere {
     /// The retired node that had the last known copy.
     #[serde(default)]
     pub lost_with: Option<String>,
+    /// These three are the marks of the task that makes it.
+    #[serde(default)]
+    pub withdrawn: bool,
+    #[serde(default)]
+    pub replaced: bool,
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
