@@ -54,6 +54,25 @@ fn a_cursor_from_before_a_restart_is_told_that_it_may_have_missed_events() {
 }
 
 #[test]
+fn a_reader_that_begins_misses_stowed_results_and_no_raw_data() {
+    let basin = Basin::at_speed(
+        1000.0,
+        "[[node]]\nname = 'r{1..2}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 2",
+    );
+    let missed_after_stowing = || {
+        // Three hours of mission time. Nothing tells when a pack has been stowed.
+        std::thread::sleep(std::time::Duration::from_secs(11));
+        basin.restart("r1");
+        serde_json::from_str::<Value>(&basin.ask("GET /v1/feed", "").1).unwrap()["missed"] != 0
+    };
+    basin.put("r1", "raw", "frame");
+    assert!(!missed_after_stowing());
+    basin.submit("r1", "p", &[("copy", "copy", "inputs = ['raw']")]).exits(0);
+    basin.until("r1", "wait p --timeout 1s", |it| it.code == 0);
+    assert!((0..6).any(|_| missed_after_stowing()));
+}
+
+#[test]
 fn idle_strangers_make_way_and_those_with_the_credential_stay() {
     let basin = Basin::of(2);
     let (mut known, credential) = (basin.connect(), basin.credential("r1"));

@@ -10,8 +10,9 @@ use corvid_api::{self as model, FeedEvent, FeedKind, FeedQuery, limits};
 use corvid_core::ids::{Hash, StartId, TaskId};
 use corvid_core::io::Notice;
 use corvid_core::pack::Blob;
+use corvid_core::vault::{PackSet, Vault};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{OnceCell, broadcast, watch};
 
 use super::Api;
 use super::caller::Caller;
@@ -27,6 +28,9 @@ pub struct Feed {
     /// Cursors name it, so that one from before a restart skips nothing.
     start: StartId,
     recent: watch::Sender<Recent>,
+    /// The packs that were stowed at the start. No result in them is announced again.
+    stowed: PackSet,
+    has_stowed_results: OnceCell<bool>,
 }
 
 /// The newest entries of an endless sequence.
@@ -59,12 +63,9 @@ impl Recent {
 }
 
 impl Feed {
-    /// Stowed results are not announced again, so they take the first positions.
-    pub fn new(start: StartId, stowed: u64) -> Self {
-        Self {
-            start,
-            recent: watch::Sender::new(Recent { first: stowed, entries: VecDeque::new() }),
-        }
+    pub fn new(start: StartId, stowed: PackSet) -> Self {
+        let (recent, has_stowed_results) = Default::default();
+        Self { start, recent, stowed, has_stowed_results }
     }
 
     fn cursor(&self, position: u64) -> String {
@@ -104,6 +105,17 @@ impl Feed {
     }
 }
 
+/// Only its manifest tells a pack of results from raw data, so it is not looked at until a reader asks.
+async fn has_stowed_results(api: &Api) -> bool {
+    let own = api.clone();
+    let search = move || {
+        let mut packs = own.feed.stowed.iter().filter_map(|it| own.handle.store().manifest(it));
+        packs.any(|it| it.label.is_results())
+    };
+    let searching = async || tokio::task::spawn_blocking(search).await.unwrap_or(true);
+    *api.feed.has_stowed_results.get_or_init(searching).await
+}
+
 fn entry(notice: &Notice) -> Option<Entry> {
     match *notice {
         Notice::Final { task, hash } => Some((FeedKind::Final, task, hash)),
@@ -123,7 +135,8 @@ pub async fn feed(
         return Err(invalid(format!("wait_ms must be at most {}", limits::WAIT_MS)));
     }
     let position = api.feed.position(query.cursor.as_deref())?;
-    let (asked, has_gap) = (position.unwrap_or(0), position.is_none());
+    let asked = position.unwrap_or(0);
+    let has_gap = position.is_none() || query.cursor.is_none() && has_stowed_results(&api).await;
     let mut recent = api.feed.recent.subscribe();
     let news = recent.wait_for(|recent| has_gap || recent.end() > asked);
     let pacing = caller.let_pace();
@@ -185,15 +198,10 @@ mod tests {
 
     #[test]
     fn a_cursor_from_another_start_has_no_position() {
-        let feed = Feed::new(StartId::default(), 0);
+        let feed = Feed::new(StartId::default(), PackSet::default());
         let other = StartId { nonce: [1; 6], ..StartId::default() };
         assert_eq!(feed.position(Some(&feed.cursor(9))).unwrap(), Some(9));
         assert_eq!(feed.position(Some(&format!("{other}.9.1800000000"))).unwrap(), None);
         assert!(feed.position(Some("9")).is_err());
-    }
-
-    #[test]
-    fn a_reader_that_begins_misses_the_stowed_results() {
-        assert_eq!(Feed::new(StartId::default(), 40).recent.borrow().since(0).0, 40);
     }
 }

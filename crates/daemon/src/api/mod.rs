@@ -86,7 +86,7 @@ struct Api {
 
 impl Api {
     fn new(handle: Handle) -> Self {
-        let feed = Arc::new(Feed::new(handle.start(), handle.store().inventory().items));
+        let feed = Arc::new(Feed::new(handle.start(), handle.store().inventory().packs));
         let (histories, turns, staging, taint, ordering, revising) = Default::default();
         Self { handle, feed, histories, turns, staging, taint, ordering, revising }
     }
