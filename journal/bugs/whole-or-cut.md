@@ -1,14 +1,7 @@
 # A cut file or cell can equal a whole one
 
-Testers that are models found both. In each, Corvid is given the same bytes in two histories that call for opposite acts. A second model has checked both arguments, so they stand among [the limits](../../docs/promises.md#what-no-system-can-avoid).
-
-## A bare comma before `notes`
-
-Under the header `args,notes`, the row `--bands red,green` is what a spreadsheet saves for the note `green`. It is also what a planner types who means both bands and leaves the last cell out.
-A reader that refuses the second refuses a sound file, which its owner cannot make a spreadsheet quote.
-
-That holds only while every row has all its cells. A spreadsheet leaves none out, so one short row shows a typed file. There any unquoted note after a list is now refused, and quotes are the cure.
-In the other files, only a note that looks like an argument or a name is.
+Testers that are models found this. Corvid is given the same bytes in two histories that call for opposite acts. A second model has checked the argument, so it stands among [the limits](../../docs/promises.md#what-no-system-can-avoid).
+A bare comma before `notes` was once taken for such a case, and [is now refused](comma-before-notes-cuts-cell.md).
 
 ## A writer that pauses unseen
 

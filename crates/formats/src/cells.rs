@@ -71,18 +71,6 @@ pub(crate) fn are_alike(one: &str, other: &str) -> bool {
     letters(one).eq(letters(other)) || folder(one).is_some() && folder(one) == folder(other)
 }
 
-/// Whether a cell reads as the rest of the arguments that end in this word, as after `--bands=1` and a comma.
-pub(crate) fn continues_args(last: &str, rest: &str) -> bool {
-    let value = last.rsplit('=').next().unwrap_or(last);
-    let is_number =
-        |word: &str| word.bytes().any(|it| it.is_ascii_digit()) && word.parse::<f64>().is_ok();
-    let is_more = |word| are_alike(value, word) || is_number(value) && is_number(word);
-    let is_option = |word: &str| {
-        word.starts_with('-') && word.trim_start_matches('-').starts_with(char::is_alphabetic)
-    };
-    rest.split_whitespace().all(is_more) || rest.split_whitespace().take(2).any(is_option)
-}
-
 /// Whether a word reads as the name of a dataset in a folder, unlike `n/a`, a date or an address.
 pub(crate) fn is_path(word: &str) -> bool {
     let is_folder = |it: &str| it.len() > 1 && it.contains(char::is_alphabetic);

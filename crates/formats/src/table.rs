@@ -23,7 +23,6 @@ pub(crate) struct Table<'s> {
     /// The text from the end of the header on.
     text: &'s str,
     decimal_comma: OnceCell<bool>,
-    short_row: OnceCell<bool>,
 }
 
 pub(crate) struct Row<'t> {
@@ -57,7 +56,6 @@ impl<'s> Table<'s> {
                 least_cells: telling.len(),
                 text,
                 decimal_comma: OnceCell::new(),
-                short_row: OnceCell::new(),
             })
         })
     }
@@ -207,17 +205,6 @@ impl<'t> Row<'t> {
 
     pub fn has_commas(&self) -> bool {
         self.table.delimiter == b','
-    }
-
-    /// Whether some row ends before `notes`, as none does that a spreadsheet has saved.
-    pub fn may_lack_notes(&self) -> bool {
-        let Table { delimiter, text, least_cells, short_row, .. } = self.table;
-        *short_row.get_or_init(|| {
-            let short = *least_cells..=self.table.position("notes").unwrap_or_default();
-            let mut reader = builder(*delimiter).comment(Some(b'#')).from_reader(text.as_bytes());
-            let is_filled = |row: &StringRecord| row.iter().any(|it| !it.trim().is_empty());
-            reader.records().flatten().any(|row| short.contains(&row.len()) && is_filled(&row))
-        })
     }
 
     /// Refuses a number with a comma in it, as in `9,600` or `0,5`.
