@@ -202,11 +202,11 @@ pub async fn retire(State(api): State<Api>, Posted(request): Posted<Retire>) -> 
         if !linked && node.inspect(now).report(lost).linked {
             return Err(invalid(format!("{name} is not lost: this node is in contact with it")));
         }
-        let letters = node.inspect(now).correspondents().into_iter().find(|it| it.node == lost);
-        if let Some(age) = letters.and_then(|it| it.read).filter(|&age| !linked && age < HOUR) {
+        if let Some(age) = node.inspect(now).last_letter(lost).filter(|&age| !linked && age < HOUR)
+        {
             let minutes = age / MINUTE;
             return Err(invalid(format!(
-                "{name} is not lost: its last letter came {minutes} min ago"
+                "{name} is not lost: its last letter came {minutes} min ago, any time off aside"
             )));
         }
         let command = if destroyed { Command::RetireDestroyed } else { Command::Retire };

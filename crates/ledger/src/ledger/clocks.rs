@@ -362,6 +362,14 @@ impl Clocks {
             .map(|(_, age, start)| (start, age))
     }
 
+    /// When the node gave its latest news, by its wall clock, if that start's clock has lain on this
+    /// node's disk. No lease rests on it.
+    pub fn date_of_shelved(&self, node: NodeId, now: Millis) -> Option<Millis> {
+        let (start, _) = self.last_heard(node, now)?;
+        let clock = self.others.get(&start).filter(|_| self.stop.on_disk.contains_key(&start))?;
+        Some((Millis::from(clock.generation) + 1) * MINUTE + clock.reading)
+    }
+
     /// The least time that each start of the node has lasted, of those heard of within `lately`.
     pub fn uptimes(
         &self,

@@ -316,6 +316,20 @@ fn a_restart_does_not_make_news_by_letter_look_younger() -> Outcome {
 }
 
 #[test]
+fn a_restart_does_not_forget_that_a_letter_has_just_come() -> Outcome {
+    let mut world = Sky::default().down(0, HOUR).script().start();
+    world.run_until(HOUR + LIGHT_TIME + 5 * MINUTE)?;
+    let [mars, earth] = ends(&world);
+    world.inject(earth, FaultKind::Crash { lasting: MINUTE });
+    for (later, is_recent) in [(2 * MINUTE, true), (HOUR, false)] {
+        world.run_for(later)?;
+        let age = world.node(earth).ok_or("down")?.inspect(0).last_letter(mars).ok_or("none")?;
+        assert_eq!(age < HOUR, is_recent, "{age}");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_letter_that_the_end_of_a_pass_cuts_off_is_repeated_in_the_next() -> Outcome {
     let sky = Sky::default().down(HOUR, HOUR + 61 * SECOND).down(2 * HOUR, 2 * HOUR + MINUTE);
     let mut world = sky.script().start();

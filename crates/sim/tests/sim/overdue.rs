@@ -245,6 +245,36 @@ fn sleep_with_the_last_news(by_ms: i64) {
 }
 
 #[test]
+fn a_pause_is_no_contact() -> Outcome {
+    let (mut world, [rover, lander]) = linked(Script::new())?;
+    world.inject(rover, FaultKind::Pause { lasting: 3 * HOUR });
+    world.run_for(1)?;
+    world.cut_all(&Vec::from_iter(world.scenario().fleet.ids()));
+    world.run_for(3 * HOUR + 30 * MINUTE)?;
+    assert_eq!(hours_unheard_by(&world, rover, lander), 3);
+    Ok(())
+}
+
+fn hours_unheard_by(world: &Simulation, by: NodeId, node: NodeId) -> u64 {
+    world.node(by).unwrap().inspect(0).heard(node).unwrap() / HOUR
+}
+
+#[test]
+fn news_ages_while_all_that_have_it_are_off_time_and_again() -> Outcome {
+    let (mut world, [dead, _]) = linked(Script::new())?;
+    world.inject(dead, FaultKind::Destroy);
+    world.run_for(30 * MINUTE)?;
+    for night in 1..=3 {
+        for node in world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]) {
+            world.inject(node, FaultKind::Crash { lasting: 12 * HOUR });
+        }
+        world.run_for(13 * HOUR)?;
+        assert_eq!(hours_unheard(&world, dead), [13 * night; 4]);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_wall_clock_that_jumps_over_a_restart_ages_no_news() -> Outcome {
     let (mut world, [rover, away]) = linked(Script::new())?;
     let other = world.ids(["lander-2"])[0];

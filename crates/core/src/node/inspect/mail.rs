@@ -18,6 +18,14 @@ pub struct Correspondence {
 }
 
 impl Inspector<'_> {
+    /// The least time since a letter came from the correspondent, in this start or an earlier one.
+    pub fn last_letter(&self, node: NodeId) -> Option<Millis> {
+        let (cx, read) = (&self.node.cx, self.node.neighbours.correspondents.get(&node)?.last_read);
+        // A clock's age leaves out the time in the post.
+        let earlier = || cx.postmark(node).map(|_| cx.clocks.silence(node, self.now));
+        read.map(|at| self.now - at).or_else(earlier)
+    }
+
     pub fn correspondents(&self) -> Vec<Correspondence> {
         let all = self.node.neighbours.correspondents.iter();
         all.map(|(&node, it)| Correspondence {

@@ -9,8 +9,13 @@ use crate::ids::{NodeId, PackId};
 use crate::ledger::values::Profile;
 use crate::node::Shortage;
 use crate::policy::{Figure, is_short_runway};
-use crate::time::{MINUTE, Millis};
+use crate::time::{HOUR, MINUTE, Millis};
 use crate::wire::Gauges;
+
+/// A node in a session sends its clock more often than this, at the slowest tempo too.
+const CLOCK_GAP: Millis = 10 * MINUTE;
+/// A node that runs renews its profile more often than this.
+const PROFILE_GAP: Millis = 4 * HOUR;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Knowledge {
@@ -73,7 +78,28 @@ impl Inspector<'_> {
             false => met.and_then(|meetings| meetings.last_session).map(|ended| self.now - ended),
         };
         let carried = self.node.cx.age_of_news(node, self.now);
-        direct.into_iter().chain(carried).min()
+        match (direct, carried) {
+            // A session that brought no clock for so long had only not been missed, as during a pause.
+            (Some(direct), Some(carried)) if carried > direct + CLOCK_GAP => Some(carried),
+            (Some(direct), _) => Some(direct.min(carried.unwrap_or(direct))),
+            (None, _) => {
+                let dated = self
+                    .age_by_date(node)
+                    .filter(|&it| Some(it) > carried.map(|age| age + CLOCK_GAP));
+                dated.or(carried)
+            }
+        }
+    }
+
+    /// Clocks leave out a stop that no node has timed, as when all were off. Only wall clocks tell that.
+    fn age_by_date(&self, node: NodeId) -> Option<Millis> {
+        let cx = &self.node.cx;
+        let date =
+            cx.clocks.date_of_shelved(node, self.now).filter(|_| cx.postmark(node).is_none())?;
+        // A profile's time has been corrected by neighbours, and so shows up a wall clock that is behind.
+        let written = Millis::from(cx.ledger.profile(node)?.value.written_min) * MINUTE;
+        let date = if date + CLOCK_GAP < written { written + PROFILE_GAP } else { date };
+        Some(cx.wall.by_slower_clocks(self.now).saturating_sub(date))
     }
 
     /// The slot time that this node may still spend in this sol, if it has a budget.
