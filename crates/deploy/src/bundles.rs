@@ -39,7 +39,14 @@ impl Bundles {
                 );
                 return Err(refusal(source.path(), cause));
             }
-            let last = old.and_then(|old| old.clauses.bundles.get(&kind)).map(String::as_str);
+            // Nodes could not run a version that they have until its new parts had come.
+            let last = old.and_then(|old| {
+                let version = old.fleet.kinds.get(&kind).map(|it| &it.version);
+                Some((
+                    &**old.clauses.bundles.get(&kind)?,
+                    version == Some(&fleet.kinds[&kind].version),
+                ))
+            });
             let (depot, wanted) =
                 (Depot::beside(&dir.join(FLEET)), (&fleet.kinds[&kind], &*folders));
             // Kinds often share their libraries, which take long to compile and cut.

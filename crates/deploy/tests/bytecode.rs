@@ -93,3 +93,21 @@ fn a_module_whose_name_is_too_long_for_bytecode_does_not_stop_the_rest() {
     desk.write(&format!("app/{}.py", "n".repeat(250)), "");
     assert_eq!(desk.init("python3", &[]).warnings, [""; 0]);
 }
+
+/// As after an upgrade, or on a machine with another Python.
+#[test]
+#[ignore = "needs Python"]
+fn a_signed_bundle_stays_for_as_long_as_its_files_and_version_do() {
+    let desk = Desk::with_modules(2);
+    let python = desk.path("python3").display().to_string();
+    desk.write("python3", "#!/bin/sh\n[ -e $0.works ] && exec python3 \"$@\"");
+    Command::new("chmod").args(["+x", &python]).status().unwrap();
+    desk.init(&python, &[]);
+    let before = desk.parts();
+    desk.write("python3.works", "");
+    let again = desk.init(&python, &[]);
+    assert_eq!((again.amended, desk.parts()), (false, before.clone()));
+    desk.write("app/m0.py", "");
+    desk.init(&python, &["k"]);
+    assert_ne!(desk.parts(), before);
+}

@@ -37,10 +37,26 @@ pub fn has_modules(folder: &Path) -> bool {
 
 /// Removes what pip or a run by hand has left.
 pub fn remove_unchecked(folder: &Path) -> io::Result<()> {
+    remove_caches(folder, |file| Ok(!is_checked(file)?))
+}
+
+/// Removes the checked bytecode that `written` lacks, which leaves a bundle's folder as it was before it was compiled.
+pub fn remove_added(folder: &Path, written: &Path) -> io::Result<()> {
+    remove_caches(folder, |file| {
+        let name = file.strip_prefix(folder).expect("it was found there");
+        Ok(is_checked(file)? && !written.join(name).exists())
+    })
+}
+
+fn is_checked(file: &Path) -> io::Result<bool> {
+    let mut header = Vec::new();
+    File::open(file)?.take(8).read_to_end(&mut header)?;
+    Ok(header.get(4..) == Some(&CHECKED_HASH))
+}
+
+fn remove_caches(folder: &Path, goes: impl Fn(&Path) -> io::Result<bool>) -> io::Result<()> {
     for (file, _) in caches(folder)? {
-        let mut header = Vec::new();
-        File::open(&file)?.take(8).read_to_end(&mut header)?;
-        if header.get(4..) != Some(&CHECKED_HASH) {
+        if goes(&file)? {
             fs::remove_file(&file)?;
             // It stays if anything else is in it.
             _ = fs::remove_dir(file.with_file_name(""));

@@ -171,23 +171,30 @@ impl Cutter {
 
 impl Depot {
     /// Takes a kind's folders from beside `fleet_file`. If they are as in the bundle `last`, it gives that one.
-    /// It compiles Python in a copy, under `scratch`.
+    /// It compiles Python in a copy, under `scratch`. If `last` comes with `true`, other bytecode is no cause for another.
     pub fn cut(
         &self,
         fleet_file: &Path,
         (kind, folders): (&Kind, &[PathBuf]),
-        last: Option<&str>,
+        last: Option<(&str, bool)>,
         scratch: &Path,
     ) -> io::Result<Cut> {
         let mut cutter = Cutter::default();
-        let mut old = last.and_then(|last| self.recipe(last).ok()).unwrap_or_default().0;
+        let mut old = last.and_then(|last| self.recipe(last.0).ok()).unwrap_or_default().0;
         // What is missing or damaged here is cut anew.
         old.retain(|folder| cutter.learn(self, &folder.pieces).is_ok());
         let mut sources = Vec::from_iter(folders.iter().map(|it| fleet_file.with_file_name(it)));
         let (root, mut written, mut uncompiled) = (scratch.join("compiled"), None, None);
         if sources.iter().any(|it| bytecode::has_modules(it)) {
             let copies = Vec::from_iter(folders.iter().map(|it| root.join(it)));
-            written = Some(copy_modules(&sources, &copies)?);
+            let hashes = written.insert(copy_modules(&sources, &copies)?);
+            if let Some((bundle, true)) = last
+                && self.was_made_of(&old, (folders, hashes), &root, scratch)?
+            {
+                remove_folder(&root)?;
+                let (bundle, content) = (bundle.to_owned(), content_of(folders, hashes)?);
+                return Ok(Cut { bundle, content, new_parts: Vec::new(), uncompiled });
+            }
             for Folder { path, pieces, .. } in &old {
                 let last = scratch.join("last");
                 corvid_tree::unpack(self.archive(pieces), &last).map_err(io::Error::other)?;
@@ -213,13 +220,37 @@ impl Depot {
             let pieces = same.unwrap_or_else(|| places.into_iter().map(piece).collect());
             recipe.0.push(Folder { path, hash, pieces });
         }
-        let contents = Vec::from_iter(folders.iter().zip(written));
-        let content = Hash::of(&postcard::to_stdvec(&contents).map_err(io::Error::other)?);
+        let content = content_of(folders, &written)?;
         let (recipe, mut new_parts) = (packed::pack(&recipe), cutter.closed);
         let bundle = Hash::of(&recipe).to_string();
         new_parts.push(recipe);
         Ok(Cut { bundle, content, new_parts, uncompiled })
     }
+
+    /// Whether these are the folders in `root`, which have those hashes, with or without bytecode.
+    fn was_made_of(
+        &self,
+        old: &[Folder],
+        (folders, hashes): (&[PathBuf], &[Hash]),
+        root: &Path,
+        scratch: &Path,
+    ) -> io::Result<bool> {
+        let (last, mut is_same) = (scratch.join("last"), old.iter().map(|it| &it.path).eq(folders));
+        for (Folder { path, pieces, .. }, hash) in old.iter().zip(hashes) {
+            if is_same {
+                corvid_tree::unpack(self.archive(pieces), &last).map_err(io::Error::other)?;
+                bytecode::remove_added(&last, &root.join(path))?;
+                is_same = hash_of(&last)? == *hash;
+                remove_folder(&last)?;
+            }
+        }
+        Ok(is_same)
+    }
+}
+
+fn content_of(folders: &[PathBuf], hashes: &[Hash]) -> io::Result<Hash> {
+    let contents = Vec::from_iter(folders.iter().zip(hashes));
+    Ok(Hash::of(&postcard::to_stdvec(&contents).map_err(io::Error::other)?))
 }
 
 #[cfg(test)]
