@@ -11,6 +11,7 @@ mod editions;
 mod failures;
 mod fetches;
 mod founders;
+mod jobs;
 mod known_issues;
 mod large;
 mod lateness;

@@ -61,6 +61,8 @@ pub struct Running {
     /// No other job may run beside it.
     pub alone: bool,
     pub keeps_checkpoints: bool,
+    /// This run has made one.
+    pub has_progressed: bool,
     /// Its slot is free, and its output is on its way to the disk.
     pub exited: bool,
     /// How long its program ran, once it has exited.

@@ -200,6 +200,7 @@ impl WorkMut<'_> {
             listed: after_sync || !self.slots.last_was_brief,
             alone: must_run_alone(cell),
             keeps_checkpoints: self.cx.keeps_checkpoints(block),
+            has_progressed: false,
             exited: false,
             ran: 0,
         };

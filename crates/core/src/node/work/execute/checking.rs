@@ -134,6 +134,7 @@ impl WorkMut<'_> {
             listed: false,
             alone: false,
             keeps_checkpoints: false,
+            has_progressed: false,
             exited: false,
             ran: 0,
         };

@@ -3,6 +3,8 @@
 //! A job is started for one of them. Which of the others it makes is decided only when it ends, so a
 //! token that comes or goes meanwhile needs no care.
 
+use std::collections::BTreeSet;
+
 use super::End;
 use crate::ids::{JobId, RunId, TaskId};
 use crate::io::{Effect, Job, JobOutput, Yield};
@@ -10,6 +12,12 @@ use crate::ledger::posts::{Post, Print};
 use crate::node::demand::Running;
 use crate::node::work::WorkMut;
 use crate::pack::Lineage;
+
+fn seeming_tag(name: &str) -> Option<&str> {
+    let tag = &name[name.rfind('@')?..];
+    (tag.len() == "@5c1f09ab".len() && tag[1..].bytes().all(|it| it.is_ascii_hexdigit()))
+        .then_some(tag)
+}
 
 impl WorkMut<'_> {
     /// All outputs of the task's process, or none if it has just the one.
@@ -21,13 +29,31 @@ impl WorkMut<'_> {
         all.into_iter().flatten().map(|index| TaskId { index, ..task }).collect()
     }
 
+    /// Those of its plan, and of the plans that made its inputs. Any other `@` is a part of a name.
+    fn tags_in(&self, job: &Job) -> BTreeSet<String> {
+        let (mut tags, mut asked) = (self.plans[&job.task.plan].plan.tags(), BTreeSet::new());
+        for name in job.inputs.iter().map(|it| &it.0).filter(|it| it.contains('@')) {
+            let place = self.lookup().input_copy(job.task.plan, name).ok();
+            let maker =
+                place.and_then(|it| Some(self.storage.shelf().item(it).lineage()?.task.plan));
+            match maker.map(|plan| (plan, self.plans.get(&plan))) {
+                Some((plan, Some(known))) if asked.insert(plan) => tags.extend(known.plan.tags()),
+                // A result can arrive before its plan, and one that seems to have a tag mostly does.
+                Some((_, None)) => tags.extend(seeming_tag(name).map(String::from)),
+                _ => {}
+            }
+        }
+        tags
+    }
+
     /// Makes a job the same whichever output or revision it is for, as its results and checkpoints must be.
     pub(super) fn for_all_outputs(&self, mut job: Job) -> Job {
         let (all, plan) = (self.outputs_with(job.task), &self.plans[&job.task.plan].plan);
         let is_synthetic =
             self.cx.fleet.kinds.get(&job.kind).is_some_and(|it| it.command.is_none());
         // The audit knows a synthetic result by the names as they are bound.
-        if let Some(tags) = Some(plan.tags()).filter(|tags| !tags.is_empty() && !is_synthetic) {
+        if let Some(tags) = (!is_synthetic).then(|| self.tags_in(&job)).filter(|it| !it.is_empty())
+        {
             job.screen.get_or_insert_default().tags = tags;
         }
         let Some(&first) = all.first() else { return job };

@@ -27,7 +27,7 @@ impl WorkMut<'_> {
     /// A task that gets further in each run will finish however often it is cut short.
     pub fn job_progressed(&mut self, id: JobId) {
         if let Some(job) = self.slots.jobs.get_mut(&id) {
-            job.listed = false;
+            (job.listed, job.has_progressed) = (false, true);
             let task = job.lineage.task;
             self.forget_stops(task);
         }
@@ -98,9 +98,11 @@ impl WorkMut<'_> {
             return Vec::new();
         }
         let is_overlong = |&(id, job): &(JobId, Occupant)| {
-            !slots.jobs[&id].keeps_checkpoints
-                && job.ran > slots.occupancy.runtime(id)
-                && longest.is_some_and(|longest| job.ran > longest / 2)
+            let (running, longest) = (&slots.jobs[&id], longest.unwrap_or(Millis::MAX));
+            // With checkpoints, an estimate may be longer than any wake.
+            let enough = if running.keeps_checkpoints { longest / 4 * 3 } else { Millis::MAX };
+            !running.has_progressed
+                && job.ran > slots.occupancy.runtime(id).min(enough).max(longest / 2)
         };
         let jobs = slots.occupancy.occupants(self.cx.now).filter(is_overlong);
         jobs.filter_map(|(id, _)| slots.jobs[&id].task()).collect()

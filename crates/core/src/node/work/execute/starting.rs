@@ -27,6 +27,8 @@ const BRIEF_SHARE: u64 = 64;
 const BRIEF_RUNTIMES: u64 = 8;
 /// With more lanes than this, looking through them at every step would cost more than the step.
 const FEW_LANES: usize = 64;
+/// Each input of a job takes about 700 bytes of the node's own memory. So its slots share this many.
+const OPEN_INPUTS: u64 = 400_000;
 
 #[derive(Debug, Default)]
 pub struct Waiting {
@@ -81,20 +83,13 @@ impl WorkMut<'_> {
 
     /// What a task's job keeps from others, which is every slot if it must run alone.
     pub(super) fn share_of(&self, task: TaskId) -> Share {
-        let share = self.plans[&task.plan]
-            .plan
-            .block(task.index)
-            .demand(&self.cx.fleet)
-            .share_of(self.cx.me);
+        let block = self.plans[&task.plan].plan.block(task.index);
+        let (share, slots) =
+            (block.demand(&self.cx.fleet).share_of(self.cx.me), self.slots.slot_count(self.cx));
         let alone = self.cx.ledger.task(task).is_some_and(|cell| must_run_alone(cell));
-        Share {
-            cores: if alone {
-                self.slots.slot_count(self.cx).max(share.cores)
-            } else {
-                share.cores
-            },
-            ..share
-        }
+        let by_inputs = (u64::from(slots) * u64::from(block.input_count)).div_ceil(OPEN_INPUTS);
+        let taken = if alone { slots } else { by_inputs.min(slots.into()) as u32 };
+        Share { cores: share.cores.max(taken), ..share }
     }
 
     /// Starts the reserved task and resumes suspended jobs, as far as they fit.
