@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 use corvid_core::ids::{JobId, PackId};
 use corvid_core::io::screen::Question;
 use corvid_core::io::{Event, Job, Yield};
-use corvid_core::pack::EMPTY_RESULT;
+use corvid_core::pack::{EMPTY_RESULT, Extent};
 use corvid_runner::{Checkpoint, Content, Input, Outcome, Output, Runner};
-use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
+use corvid_store::{CHUNK_BYTES, Items, StagedBytes, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -141,8 +141,8 @@ impl Jobs {
             baseline: None,
         };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
-        // Opened before the node's next step, so that no eviction can take an input away.
-        let readers = open_inputs(self.handle.store(), &job);
+        // Taken before the node's next step, so that no eviction can take an input away.
+        let items = self.handle.store().keep_readable(job.inputs.iter().map(|it| it.1));
         let (handle, runner) = (self.handle.clone(), self.runner.clone());
         let slots = self.slots.clone();
         let task = async move {
@@ -165,8 +165,7 @@ impl Jobs {
                 return handle.tell(Event::Aborted(job.id));
             };
             reins.baseline = baseline;
-            let ended =
-                async { screen_and_run(&handle, &runner, &job, readers?, reins).await }.await;
+            let ended = async { screen_and_run(&handle, &runner, &job, items?, reins).await }.await;
             let counters = handle.counters();
             match &ended {
                 Ok(Event::Finished { .. }) => counters.jobs_finished.add(1),
@@ -247,27 +246,18 @@ async fn screen_and_run(
     handle: &Handle,
     runner: &Runner,
     job: &Job,
-    mut readers: Vec<Reader>,
+    items: Items,
     reins: Reins,
 ) -> Result<Event, JobError> {
-    let Some(screen) = &job.screen else { return run(handle, runner, job, readers, reins).await };
+    let Some(screen) = &job.screen else { return run(handle, runner, job, items, reins).await };
     let (store, whole) = (handle.store().clone(), job.clone());
     match on_disk(screening::bytes_to_read(job, screen), move || screening::screen(&store, whole))
         .await?
     {
         Verdict::Empty => end_with(handle, job, Ok(EMPTY_RESULT)).await,
         Verdict::Failed(log) => end_with(handle, job, Err(&log)).await,
-        Verdict::Run(job) => {
-            if job.inputs.len() < readers.len() {
-                readers = open_inputs(handle.store(), &job)?;
-            }
-            run(handle, runner, &job, readers, reins).await
-        }
+        Verdict::Run(job) => run(handle, runner, &job, items, reins).await,
     }
-}
-
-fn open_inputs(store: &Store, job: &Job) -> corvid_store::Result<Vec<Reader>> {
-    job.inputs.iter().map(|(_, extent)| store.read(*extent)).collect()
 }
 
 /// Gives every output of the job the same bytes, or the same log.
@@ -293,7 +283,7 @@ async fn run(
     handle: &Handle,
     runner: &Runner,
     job: &Job,
-    readers: Vec<Reader>,
+    items: Items,
     Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, logs, baseline }: Reins,
 ) -> Result<Event, JobError> {
     let kind = fleet.kinds.get(&job.kind);
@@ -328,8 +318,9 @@ async fn run(
         // Until that is committed, a power cut would count against the task.
         handle.checkpoint();
     };
-    let mut outcome =
-        runner.run_suspendably(job, program, inputs(readers)?, stop, suspended, progressed).await;
+    let mut outcome = runner
+        .run_suspendably(job, program, inputs(job, items)?, stop, suspended, progressed)
+        .await;
     taken.lock().take();
     // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
     tokio::task::yield_now().await;
@@ -432,16 +423,20 @@ async fn yielded(
 }
 
 /// Small inputs are read here, up to a total, which saves each a trip to another thread.
-fn inputs(readers: Vec<Reader>) -> corvid_store::Result<Vec<Input>> {
-    let mut budget = INLINE_BYTES;
-    let input = |mut reader: Reader| match budget.checked_sub(reader.remaining()) {
+/// Any other has a reader only while it is read, since that takes 2 kB.
+fn inputs(job: &Job, items: Items) -> corvid_store::Result<Vec<Input>> {
+    let (items, mut budget) = (Arc::new(items), INLINE_BYTES);
+    let input = |&(_, extent): &(String, Extent)| match budget.checked_sub(extent.blob.size) {
         Some(left) => {
             budget = left;
-            reader.chunk(usize::MAX).map(Input::Bytes)
+            items.read(extent)?.chunk(usize::MAX).map(Input::Bytes)
         }
-        None => Ok(Input::Reader(Box::new(reader))),
+        None => {
+            let items = items.clone();
+            Ok(Input::reader(move || items.read(extent).map_err(io::Error::other)))
+        }
     };
-    readers.into_iter().map(input).collect()
+    job.inputs.iter().map(input).collect()
 }
 
 fn stage(store: &Store, output: Output) -> Result<StagedBytes, JobError> {

@@ -42,6 +42,8 @@ pub enum Doubt {
     Interrupted,
     #[error("a debugger was attached to one of its processes")]
     Traced,
+    #[error("an input on the disk could not be read, or had other bytes, after it was used")]
+    Inputs,
 }
 
 impl Doubt {

@@ -67,19 +67,32 @@ impl Kills {
 }
 
 /// How often a cgroup's limit, such as systemd's `TasksMax`, has refused a new process or thread.
-pub struct RefusedForks(Vec<PathBuf>);
+#[derive(Default)]
+pub struct RefusedForks {
+    /// The text of `/proc/self/cgroup` for which the groups were found.
+    membership: Option<String>,
+    groups: Vec<PathBuf>,
+}
 
 impl RefusedForks {
-    pub fn find(root: &Path) -> Self {
-        // Some kernels count that in the group that asked, and others in the one with the limit.
-        let groups = own_groups(root, "pids").into_iter().enumerate();
-        let counting =
-            groups.filter(|(above, it)| *above == 0 || figure(&it.join("pids.max"), "").is_some());
-        Self(counting.map(|(_, it)| it.join("pids.events")).filter(|it| it.exists()).collect())
+    /// Gives the count before a try, since which the node may have been moved.
+    pub fn note(&mut self, root: &Path) -> u64 {
+        let membership = first_page(&root.join("proc/self/cgroup"));
+        if self.membership != membership {
+            (self.membership, self.groups) = (membership, own_groups(root, "pids"));
+        }
+        self.count()
     }
 
+    /// Some kernels count that in the group that asked, and others in the one with the limit, which any
+    /// group above can get at any time. Those add it to the groups above that too, but not to the local count.
     pub fn count(&self) -> u64 {
-        self.0.iter().filter_map(|file| figure(file, "max ")).sum()
+        let count = |group: &PathBuf| {
+            ["pids.events.local", "pids.events"]
+                .iter()
+                .find_map(|it| figure(&group.join(it), "max "))
+        };
+        self.groups.iter().filter_map(count).sum()
     }
 }
 

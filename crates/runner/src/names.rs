@@ -1,7 +1,8 @@
 //! The paths that a task is given. Programs write them into their output, so they depend on nothing but
 //! the kind and the task. journal/decisions/the-outputs-name.md tells why they have this form.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
 
 use corvid_protocol::fleet::Kind;
 use corvid_protocol::io::Job;
@@ -11,9 +12,10 @@ use crate::protocol::{CHECKPOINT, InputFile, InputForm, OutputForm};
 
 /// Above those that programs choose for themselves, and below the usual limit.
 pub const DESCRIPTOR: i32 = 997;
-/// The run's folder, which holds the next four.
-pub const ANCHOR: &str = "/proc/self/fd/997";
+/// The run's folder, which holds the next four. `/proc/self` would lead nowhere once the first thread has ended.
+pub const ANCHOR: &str = "/proc/thread-self/fd/997";
 pub const WORK: &str = "work";
+/// A link to the folder that the bundle lies in.
 pub const BUNDLE: &str = "bundle";
 /// The inputs under their own names.
 pub const DATA: &str = "data";
@@ -25,8 +27,6 @@ const OUTPUT_STEM: &str = "output";
 const PART_BYTES: usize = 255;
 /// Leaves room for the position in an entry of the listing.
 const TAIL_BYTES: usize = 200;
-/// Those after the `@` that ends the name of a revision's or an edition's result.
-const TAG_DIGITS: usize = 8;
 
 /// What a command says of its output.
 pub struct Output {
@@ -85,20 +85,32 @@ pub fn fill(
     command
 }
 
+/// The path by which a task knows the bundle in this folder. It must not end in a link, which `find` and
+/// its like would not follow.
+pub fn of_bundle(folder: &Path) -> PathBuf {
+    Path::new(ANCHOR).join(BUNDLE).join(folder.file_name().unwrap_or_default())
+}
+
 /// Each input is one entry of the listing, where its position keeps names apart and in order.
 pub fn input_files(job: &Job, kind: &Kind) -> Vec<InputFile> {
     let digits = job.inputs.len().saturating_sub(1).to_string().len();
     let mut trees = kind.mentions("{inputs}").then(Trees::default);
+    let (mut firsts, mut taken) = (HashMap::new(), HashSet::new());
     let files = job.inputs.iter().enumerate().map(|(position, (dataset, extent))| {
         // The synthetic program needs a tree's bytes as they were hashed.
         let inner = job.files.get(&position).filter(|_| kind.command.is_some());
         let form = match inner {
-            Some(path) => InputForm::FileOf { dataset: dataset.clone(), path: path.clone() },
+            Some(path) => {
+                let first = *firsts.entry(extent.blob.hash).or_insert(position);
+                let name = PathBuf::from_iter(Path::new(path).iter().filter(|it| *it != "."));
+                let comes_with = (taken.insert((first, name)) && first < position).then_some(first);
+                InputForm::FileOf { dataset: dataset.clone(), path: path.clone(), comes_with }
+            }
             None if extent.blob.tree && kind.command.is_some() => InputForm::Folder,
             None => InputForm::File,
         };
         let within = |name: &str| inner.map_or(name.to_owned(), |path| format!("{name}/{path}"));
-        let path = trees.as_mut().map(|it| it.place(&within(untagged(dataset)), job, position));
+        let path = trees.as_mut().map(|it| it.place(&within(dataset), job, position));
         let tail = tail(&within(dataset), TAIL_BYTES)
             .replace(|c: char| !c.is_alphanumeric() && !"-.".contains(c), "_");
         InputFile {
@@ -114,12 +126,6 @@ pub fn input_files(job: &Job, kind: &Kind) -> Vec<InputFile> {
 
 fn tail(name: &str, most_bytes: usize) -> &str {
     &name[name.ceil_char_boundary(name.len().saturating_sub(most_bytes))..]
-}
-
-/// A tag would hide the extension.
-fn untagged(name: &str) -> &str {
-    let is_tag = |it: &str| it.len() == TAG_DIGITS && it.bytes().all(|it| it.is_ascii_hexdigit());
-    name.rsplit_once('@').filter(|(_, tag)| is_tag(tag)).map_or(name, |(plain, _)| plain)
 }
 
 /// Numbered folders of inputs. Each has, by its path, the position of every input in it, and `None` for

@@ -47,16 +47,26 @@ impl Write for Sum {
 }
 
 impl Copy {
-    fn is_sound(&self) -> bool {
-        let (path, mut sum) = (self.folder.path().join(NAME), Sum::default());
-        let is_read = if self.of.1 == InputForm::Folder {
-            corvid_tree::pack(&path, BufWriter::with_capacity(BUFFER_BYTES, &mut sum)).is_ok()
-        } else {
-            let file = File::open(path).map(|it| BufReader::with_capacity(BUFFER_BYTES, it));
-            file.and_then(|mut it| io::copy(&mut it, &mut sum)).is_ok()
-        };
-        is_read && sum.0.finalize() == self.sum.0.clone().finalize()
+    fn sum(&self) -> u32 {
+        self.sum.0.clone().finalize()
     }
+
+    fn is_sound(&self) -> bool {
+        sum_of(&self.folder.path().join(NAME)).is_ok_and(|it| it == self.sum())
+    }
+}
+
+/// Of a file, or of a folder's archive.
+pub fn sum_of(path: &Path) -> io::Result<u32> {
+    let (mut sum, file) = (Sum::default(), path.metadata()?);
+    if file.is_dir() {
+        let sink = BufWriter::with_capacity(BUFFER_BYTES, &mut sum);
+        corvid_tree::pack(path, sink).map_err(io::Error::other)?;
+    } else {
+        let bytes = BUFFER_BYTES.min(file.len() as usize + 1);
+        io::copy(&mut BufReader::with_capacity(bytes, File::open(path)?), &mut sum)?;
+    }
+    Ok(sum.0.finalize())
 }
 
 pub struct Shelf {
@@ -80,7 +90,8 @@ impl Shelf {
 
     /// Gives the largest inputs a place, until the others fit in memory. Each comes by its position.
     pub async fn lend(&self, job: &Job, files: &mut [InputFile]) -> io::Result<Vec<(usize, Copy)>> {
-        let (mut rest, mut room) = (files.iter().map(|it| it.size).sum::<u64>(), self.most_bytes);
+        let (mut rest, mut room) =
+            (files.iter().map(InputFile::bytes).sum::<u64>(), self.most_bytes);
         let is_whole = |it: &InputFile| !matches!(it.form, InputForm::FileOf { .. });
         let mut large = Vec::from_iter(files.iter_mut().enumerate());
         large.retain(|(_, it)| it.size >= LEAST_BYTES && is_whole(it));
@@ -101,7 +112,10 @@ impl Shelf {
                 }
             };
             let name = copy.folder.path().file_name().unwrap_or_default();
-            file.kept = Some(Kept { path: Path::new(FOLDER).join(name).join(NAME), is_there });
+            file.kept = Some(Kept {
+                path: Path::new(FOLDER).join(name).join(NAME),
+                sum: is_there.then(|| copy.sum()),
+            });
             lent.push((position, copy));
         }
         Ok(lent)

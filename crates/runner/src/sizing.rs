@@ -5,6 +5,7 @@
 
 use corvid_protocol::fleet::Kind;
 
+use crate::names::ANCHOR;
 use crate::protocol::Limits;
 
 /// OpenBLAS, MKL, BLIS, PyTorch and `nproc` follow the first too. Their own would overrule a kind that sets it.
@@ -22,6 +23,12 @@ const THREADS: [&str; 10] = [
 ];
 /// The rest is for a runtime's code, stacks and buffers.
 const HEAP_PERCENT: u64 = 70;
+/// So far above the memory limit, a bound refuses not even the largest array.
+const OUT_OF_REACH_BYTES: u64 = 17 << 30;
+/// In the run's folder: the file that a runtime leaves if it meets its bound.
+pub const HEAP_SIGN: &str = "data/.heap";
+/// A kind's own value follows the node's, and so overrules only the options that it has.
+pub const OPTIONS: [&str; 2] = ["JAVA_TOOL_OPTIONS", "NODE_OPTIONS"];
 /// What joblib takes for enough room in `/dev/shm`.
 const JOBLIB_BYTES: u64 = 2_000_000_000;
 
@@ -32,24 +39,41 @@ pub fn processors(cores: u32, kind: &Kind) -> u32 {
     stated.flat_map(|(_, value)| value.parse()).fold(cores, u32::max)
 }
 
-pub fn variables(cores: u32, limits: &Limits, work: &str) -> Vec<(&'static str, String)> {
+/// A bound on a heap makes the collector keep within the limit, but it can also end a step. So only a runtime
+/// that can tell of that gets one, and only while `is_bounded`.
+pub fn variables(
+    cores: u32,
+    limits: &Limits,
+    work: &str,
+    is_bounded: bool,
+) -> Vec<(&'static str, String)> {
     let bytes = limits.memory_bytes;
     let heap_bytes = bytes / 100 * HEAP_PERCENT;
     let mut all = Vec::from(THREADS.map(|key| (key, cores.to_string())));
+    let (far, sign) =
+        (bytes.saturating_add(OUT_OF_REACH_BYTES) >> 20, format!("{ANCHOR}/{HEAP_SIGN}"));
+    let java = format!(
+        "-XX:ActiveProcessorCount={cores} -XX:MaxRAM={bytes} -XX:MaxDirectMemorySize={far}m"
+    );
+    let options = match is_bounded {
+        true => [
+            format!(
+                "{java} -XX:MaxRAMPercentage={HEAP_PERCENT} -XX:+CrashOnOutOfMemoryError -XX:ErrorFile={sign}"
+            ),
+            format!(
+                "--max-old-space-size={} --report-on-fatalerror --report-filename={sign}",
+                (heap_bytes >> 20).max(1)
+            ),
+        ],
+        false => [format!("{java} -Xmx{far}m"), format!("--max-old-space-size={far}")],
+    };
+    all.extend(OPTIONS.into_iter().zip(options));
     all.extend([
-        ("DOTNET_GCHeapHardLimit", format!("{heap_bytes:#x}")),
         // In megabytes, and the part of the memory that GDAL takes by itself.
         ("GDAL_CACHEMAX", ((bytes / 20) >> 20).clamp(1, 99_999).to_string()),
         ("GOMEMLIMIT", heap_bytes.to_string()),
-        (
-            "JAVA_TOOL_OPTIONS",
-            format!(
-                "-XX:ActiveProcessorCount={cores} -XX:MaxRAM={bytes} -XX:MaxRAMPercentage={HEAP_PERCENT}"
-            ),
-        ),
         ("JULIA_HEAP_SIZE_HINT", heap_bytes.to_string()),
         ("MAGICK_MEMORY_LIMIT", heap_bytes.to_string()),
-        ("NODE_OPTIONS", format!("--max-old-space-size={}", (heap_bytes >> 20).max(1))),
     ]);
     // It copies its arrays to `/dev/shm` if that seems to have room, which it always does. There they
     // would count against a small memory limit for good.

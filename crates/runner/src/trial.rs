@@ -25,7 +25,7 @@ pub fn trial_job(plan: &Plan, task: u32, fleet: &Fleet, inputs: &BTreeMap<u32, B
     if block.output().is_some() {
         name.truncate(name.rfind('/').unwrap_or(name.len()));
     }
-    Job {
+    let mut job = Job {
         id: JobId(0),
         task: TaskId { plan: PlanId([0; 8]), index: task },
         run: RunId { start, attempt: 0 },
@@ -43,5 +43,7 @@ pub fn trial_job(plan: &Plan, task: u32, fleet: &Fleet, inputs: &BTreeMap<u32, B
         ahead: false,
         after_sync: false,
         screen: None,
-    }
+    };
+    job.take_off(&plan.tags());
+    job
 }

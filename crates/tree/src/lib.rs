@@ -6,6 +6,7 @@
 mod check;
 mod differences;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::path::{Component, Path, PathBuf};
@@ -168,30 +169,56 @@ fn refuse_holes(entry: &mut tar::Entry<impl Read>, name: &Path) -> Result<(), Er
 
 /// Copies the file at `name` in the archive to `sink`, and tells whether there is one.
 pub fn extract(archive: impl Read, name: &Path, sink: &mut impl Write) -> Result<bool, Error> {
+    let mut sink = Some(sink);
+    let open = |_| sink.take().ok_or(io::ErrorKind::AlreadyExists.into());
+    Ok(extract_all(archive, &[name], open)?.is_empty())
+}
+
+/// Copies each of these files, which must differ, to what `open` gives for its place among them.
+/// Gives the places of those that the archive lacks.
+pub fn extract_all<W: Write>(
+    archive: impl Read,
+    names: &[&Path],
+    mut open: impl FnMut(usize) -> io::Result<W>,
+) -> Result<Vec<usize>, Error> {
+    let mut wanted = BTreeMap::from_iter(names.iter().map(|it| plain(it)).zip(0..));
     for entry in Archive::new(archive).entries().map_err(Error::Damaged)? {
         let mut entry = entry.map_err(Error::Damaged)?;
-        let is_file = entry.header().entry_type() == EntryType::Regular;
-        if is_file && plain(&entry.path().map_err(Error::Damaged)?) == plain(name) {
+        if entry.header().entry_type() == EntryType::Regular
+            && let Some(place) = wanted.remove(&plain(&entry.path().map_err(Error::Damaged)?))
+        {
+            let name = names[place];
             refuse_holes(&mut entry, name)?;
-            if io::copy(&mut entry, sink).map_err(at(name))? != entry.size() {
+            let copied = open(place).and_then(|mut sink| io::copy(&mut entry, &mut sink));
+            if copied.map_err(at(name))? != entry.size() {
                 return Err(Error::WrongSize(name.to_owned()));
             }
-            return Ok(true);
+            if wanted.is_empty() {
+                break;
+            }
         }
     }
-    Ok(false)
+    Ok(wanted.into_values().collect())
 }
 
 /// Whether the archive has a file or a folder at `name`.
 pub fn has(archive: impl Read, name: &Path) -> Result<bool, Error> {
+    Ok(lacking(archive, &[name])?.is_empty())
+}
+
+/// The places of the names at which it has neither.
+pub fn lacking(archive: impl Read, names: &[&Path]) -> Result<Vec<usize>, Error> {
+    let mut wanted = BTreeSet::from_iter(names.iter().map(|it| plain(it)));
     for entry in Archive::new(archive).entries().map_err(Error::Damaged)? {
-        if plain(&entry.map_err(Error::Damaged)?.path().map_err(Error::Damaged)?)
-            .starts_with(plain(name))
-        {
-            return Ok(true);
+        let path = plain(&entry.map_err(Error::Damaged)?.path().map_err(Error::Damaged)?);
+        for held in path.ancestors() {
+            wanted.remove(held);
+        }
+        if wanted.is_empty() {
+            break;
         }
     }
-    Ok(false)
+    Ok((0..names.len()).filter(|&it| wanted.contains(&plain(names[it]))).collect())
 }
 
 /// The path of each file and folder in the archive. It skips their bytes.

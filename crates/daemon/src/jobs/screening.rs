@@ -1,5 +1,6 @@
 //! Reading findings, and settling whether a job's program starts at all.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::path::Path;
 
@@ -59,12 +60,17 @@ pub fn screen(store: &Store, mut job: Job) -> Result<Verdict, JobError> {
     {
         return Ok(Verdict::Failed(format!("`priority` cannot be settled: {cause}")));
     }
-    let mut absent = Vec::new();
+    let (mut folders, mut absent) = (BTreeMap::<_, (Vec<usize>, Vec<&Path>)>::new(), Vec::new());
     for (&place, file) in job.files.iter().filter(|_| missing.is_some()) {
-        if lacks(store, job.inputs[place].1, file)? {
-            absent.push(place);
-        }
+        let blob = job.inputs[place].1.blob;
+        folders.entry(blob.hash).or_default().extend(blob.tree.then_some((place, Path::new(file))));
     }
+    for (places, files) in folders.into_values().filter(|it| !it.0.is_empty()) {
+        let lacking =
+            search(store, job.inputs[places[0]].1, |it| corvid_tree::lacking(it, &files))?;
+        absent.extend(lacking.into_iter().map(|at| places[at]));
+    }
+    absent.sort_unstable();
     job.leave_out(|place, _| absent.binary_search(&place).is_ok());
     if !absent.is_empty() && (missing == Some(Missing::Empties) || job.inputs.is_empty()) {
         return Ok(Verdict::Empty);
@@ -119,11 +125,11 @@ fn lacks(store: &Store, extent: Extent, file: &str) -> Result<bool, JobError> {
     Ok(extent.blob.tree && !search(store, extent, |it| corvid_tree::has(it, Path::new(file)))?)
 }
 
-fn search(
+fn search<T>(
     store: &Store,
     folder: Extent,
-    find: impl FnOnce(&mut Reader) -> Result<bool, corvid_tree::Error>,
-) -> Result<bool, JobError> {
+    find: impl FnOnce(&mut Reader) -> Result<T, corvid_tree::Error>,
+) -> Result<T, JobError> {
     let mut archive = store.read(folder)?;
     let found = find(&mut archive);
     // Only a read to the end checks the hash.

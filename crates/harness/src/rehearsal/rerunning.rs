@@ -235,7 +235,7 @@ impl Bench<'_> {
         }
         let blobs = given.iter().map(|(&position, (blob, _))| (position, *blob)).collect();
         let inputs = Vec::from_iter(given.into_values().map(|(blob, place)| match place {
-            Place::File(path) => Input::Reader(Box::new(Unopened(path, None))),
+            Place::File(path) => Input::file(path),
             Place::Drawn(name) => Input::Bytes(raw_item(&name, blob.size)),
         }));
         let job = corvid_runner::trial_job(plan, task, self.programs.fleet(), &blobs);
@@ -347,18 +347,6 @@ fn read_gate(gate: &Gate, blob: Blob, place: &Place, file: Option<&Path>) -> io:
         None => _ = io::copy(&mut bytes, &mut json)?,
     }
     is_open(gate, &json).map_err(|cause| io::Error::other(format!("the input of `when` {cause}")))
-}
-
-/// Opened at its first read, since a gather can have more inputs than a process may have files.
-struct Unopened(PathBuf, Option<File>);
-
-impl io::Read for Unopened {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match &mut self.1 {
-            Some(file) => file.read(buffer),
-            none => none.insert(File::open(&self.0)?).read(buffer),
-        }
-    }
 }
 
 fn blob_of(bytes: &[u8]) -> Blob {

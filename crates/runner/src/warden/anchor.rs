@@ -19,7 +19,7 @@ use seccompiler::SeccompCmpOp::{Eq, Ge, Le, Ne};
 use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompFilter, sock_filter};
 
 use super::{calls, folder, sys};
-use crate::names::{ANCHOR, BUNDLE, DESCRIPTOR};
+use crate::names::{self, ANCHOR, BUNDLE, DESCRIPTOR};
 use crate::protocol::Order;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -44,13 +44,13 @@ pub fn open(order: &Order) -> io::Result<()> {
     })?;
     let link = Path::new(ANCHOR).join(BUNDLE);
     fs::remove_file(&link).or_else(folder::ignore_missing)?;
-    order.bundle.iter().try_for_each(|bundle| symlink(&bundle.folder, &link))
+    order.bundle.iter().flat_map(|it| it.folder.parent()).try_for_each(|it| symlink(it, &link))
 }
 
 /// The path by which the task knows its program.
 pub fn path_of(program: &Path, order: &Order) -> PathBuf {
-    let inner = order.bundle.as_ref().and_then(|it| program.strip_prefix(&it.folder).ok());
-    inner.map_or(program.to_owned(), |it| Path::new(ANCHOR).join(BUNDLE).join(it))
+    let within = |folder| Some(names::of_bundle(folder).join(program.strip_prefix(folder).ok()?));
+    order.bundle.as_ref().and_then(|it| within(&it.folder)).unwrap_or(program.to_owned())
 }
 
 /// Puts this process and its tasks under the filter. Not every machine allows one.

@@ -1,20 +1,13 @@
-//! Shows a bundle so that its folders list their entries sorted, whichever disk it is on.
-//!
-//! An overlay lists names in the order of its lowest layer, and takes the files from its highest. So the
-//! lowest is a folder in memory with the bundle's names, and no bytes are copied.
+//! Shows a bundle [sorted](super::sorting), whichever disk it is on.
 
 use std::collections::HashMap;
-use std::ffi::CString;
-use std::fs::{self, File};
-use std::io;
-use std::os::fd::AsRawFd;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::mount::{MountFlags, mount};
+use rustix::mount::{MountFlags, mount_bind};
 
-use super::inputs::{lists_newest_first, name_in_order};
-use super::namespaces;
+use super::{folder, namespaces, sorting, sys};
 use crate::Bundle;
 
 /// The state in which each was last shown, by its folder and the device that a task then found there.
@@ -35,26 +28,24 @@ impl Bundles {
         if self.0.remove(&key()?).is_some_and(|it| it.is_covered) {
             namespaces::unmount(folder)?;
         }
-        let scratch = tempfile::tempdir_in(slot)?;
-        namespaces::mount_memory(scratch.path())?;
-        let covered = cover(folder, scratch.path());
-        namespaces::unmount(scratch.path())?;
-        self.0.insert(key()?, Shown { state: *state, is_covered: covered? });
+        // The warden's own way to the bundle is read-only.
+        let (depot, aside) = (folder.parent().ok_or(ErrorKind::NotFound)?, slot.join("depot"));
+        std::fs::create_dir_all(&aside)?;
+        mount_bind(depot, &aside)?;
+        let is_covered = cover(folder, &aside);
+        namespaces::unmount(&aside)?;
+        self.0.insert(key()?, Shown { state: *state, is_covered });
         Ok(())
     }
 }
 
-/// Tells whether the kernel allows an overlay there.
-fn cover(folder: &Path, scratch: &Path) -> io::Result<bool> {
-    let newest_first = lists_newest_first(scratch)?;
-    let (names, empty) = (scratch.join("names"), scratch.join("empty"));
-    fs::create_dir(&names)?;
-    File::create_new(&empty)?;
-    name_in_order(folder, &names, newest_first, |_, name| fs::hard_link(&empty, name))?;
-    // Their paths could hold a colon or a comma.
-    let layers = [File::open(folder)?, File::open(names)?];
-    let paths = layers.each_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
-    // Without `xino`, files would seem to be on another device than their folders.
-    let options = CString::new(format!("xino=on,lowerdir={}", paths.join(":")))?;
-    Ok(mount("overlay", folder, "overlay", MountFlags::RDONLY, &*options).is_ok())
+/// Tells whether its disk and the kernel allow that.
+fn cover(bundle: &Path, depot: &Path) -> bool {
+    let made = sys::set_read_only(depot, false).and_then(|()| tempfile::tempdir_in(depot));
+    let Ok(scratch) = made else { return false };
+    let source = depot.join(bundle.file_name().unwrap_or_default());
+    let shown = sorting::show(&source, bundle, scratch.path(), MountFlags::RDONLY);
+    // The kernel makes a folder there that has no rights.
+    _ = folder::empty(scratch.path());
+    shown.unwrap_or(false)
 }

@@ -1,40 +1,51 @@
-//! Lays out a task's inputs so that they look the same on every node.
+//! Lays out a task's inputs so that they look the same on every node, and afresh for every try.
 //!
 //! Each gets one time and mode. A disk lists a folder in an order of its own, so where the warden has
 //! mounts, the names lie in memory, which lists them in the order of their making. Large inputs stay
-//! on the disk, and each file is mounted on its name.
+//! on the disk, and each file is mounted on its name. If they have too many files for that, they are
+//! [shown sorted](super::sorting) as a whole.
 //!
 //! They are the run's own copies, so it may write beside them, as readers do with an index or a lock.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read};
 use std::mem;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, statfs, utimensat};
-use rustix::mount::mount_bind;
+use rustix::mount::{MountFlags, mount_bind};
+use walkdir::WalkDir;
 
-use super::folder::{self, blame};
-use super::{Fault, attributes, namespaces};
-use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, InputForm, MEMORY_INPUT_BYTES};
+use super::sorting::{self, lists_newest_first, name_in_order};
+use super::unpacking::{RUNNER_FOLDER, path_of, unpack};
+use super::{Fault, attributes, folder, namespaces};
+use crate::Doubt;
+use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, MEMORY_INPUT_BYTES};
+use crate::shelf::sum_of;
 
 const FOLDERS: [&str; 2] = [INPUTS, DATA];
 /// The least that a file takes in memory.
 const PAGE_BYTES: u64 = 4 << 10;
-const WRITE_BYTES: u64 = 256 << 10;
+/// So many files of large inputs may each have a name, and a page or a mount, in memory.
+const MOST_NAMES: usize = (MEMORY_INPUT_BYTES / PAGE_BYTES) as usize;
 /// Where inputs are unpacked, before they get their names.
 const SMALL_DRAFT: &str = ".d";
-const LARGE_DRAFT: &str = "../../large";
-const RUNNER_FOLDER: &str = "../../..";
+const LARGE_DRAFT: &str = "../../large/draft";
+/// On the disk. It stands for the run's folder, if all the inputs lie there.
+const LARGE: &str = "../../large";
 
 #[derive(Default)]
 pub struct Inputs {
     /// While the folders are in memory: whether they list the newest entry first, as most kernels do.
     newest_first: Option<bool>,
-    /// Each file that has come from the disk or the shelf, and its name.
-    borrowed: Vec<(PathBuf, PathBuf)>,
+    /// The files that have come from the disk or the shelf.
+    borrowed: Vec<Borrowed>,
+    /// The folders on which one of [`LARGE`] is mounted.
+    covered: Vec<&'static Path>,
+    /// Where each input lies that a run with mounts reads from the disk, and the sum of its bytes.
+    sums: Vec<(PathBuf, u32)>,
     has_large: bool,
     bytes_in_memory: u64,
     laid_out: HashMap<PathBuf, Stamp>,
@@ -42,11 +53,18 @@ pub struct Inputs {
     bare_bytes: u64,
 }
 
-/// An entry's inode and mode, and a file's size and time of change, which no program can set back.
-type Stamp = (u64, u32, Option<(u64, (i64, i64))>);
+struct Borrowed {
+    from: PathBuf,
+    to: PathBuf,
+    is_mounted: bool,
+}
+
+/// An entry's inode and mode, and a file's size and times, of which no program can set the first back.
+type Stamp = (u64, u32, Option<(u64, [i64; 3])>);
 
 fn stamp(it: &fs::Metadata) -> Stamp {
-    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), (it.ctime(), it.ctime_nsec()))))
+    let times = [it.ctime(), it.ctime_nsec(), it.mtime()];
+    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), times)))
 }
 
 impl Inputs {
@@ -62,31 +80,48 @@ impl Inputs {
         Ok(())
     }
 
-    pub fn lay_out(&mut self, inputs: &[InputFile], bytes: &mut impl Read) -> Result<(), Fault> {
+    pub fn lay_out(
+        &mut self,
+        inputs: &mut [InputFile],
+        bytes: &mut impl Read,
+    ) -> Result<(), Fault> {
         let is_named = inputs.iter().any(|it| it.path.is_some());
         let folder = Path::new(if is_named { DATA } else { INPUTS });
         let own = inputs.iter().filter(|it| it.kept.is_none());
-        let own_bytes: u64 = own.map(|it| it.size.max(PAGE_BYTES)).sum();
-        let has_mounts = self.newest_first.is_some();
+        let own_bytes: u64 = own.map(|it| it.bytes().max(PAGE_BYTES)).sum();
+        let (has_mounts, has_kept) =
+            (self.newest_first.is_some(), inputs.iter().any(|it| it.kept.is_some()));
         self.has_large = has_mounts && own_bytes > MEMORY_INPUT_BYTES;
         let draft = match self.has_large {
             true => LARGE_DRAFT.into(),
-            false if inputs.iter().any(|it| has_mounts || it.kept.is_some()) => {
-                folder.join(SMALL_DRAFT)
-            }
+            false if has_kept || has_mounts && !inputs.is_empty() => folder.join(SMALL_DRAFT),
             false => folder.to_owned(),
         };
         if draft != folder {
-            fs::create_dir(&draft)?;
+            fs::create_dir_all(&draft)?;
         }
         // The node's own disk may be memory too.
         let (mut is_memory, place) = ([None; 2], [&draft, Path::new(RUNNER_FOLDER)]);
         self.bytes_in_memory = 0;
-        for input in inputs {
+        for input in &*inputs {
             let at = usize::from(input.kept.is_some());
             let ask = || statfs(place[at]).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
-            self.bytes_in_memory += input.size * u64::from(*is_memory[at].get_or_insert_with(ask));
-            unpack(input, bytes, &draft)?;
+            self.bytes_in_memory +=
+                input.bytes() * u64::from(*is_memory[at].get_or_insert_with(ask));
+        }
+        let sums = unpack(inputs, bytes, &draft, self.has_large)?;
+        let large = inputs.iter().flat_map(|it| &it.kept).map(path_of);
+        let mut large = large.chain(self.has_large.then(|| draft.clone())).flat_map(WalkDir::new);
+        let is_crowded = has_mounts && large.nth(MOST_NAMES).is_some();
+        let place_of = |input: &InputFile| match &input.kept {
+            _ if is_crowded => on_disk(folder).join(input.place()),
+            Some(kept) => path_of(kept),
+            None => draft.join(input.place()),
+        };
+        let sums = sums.into_iter().filter(|_| has_mounts);
+        self.sums = sums.map(|(position, sum)| (place_of(&inputs[position]), sum)).collect();
+        if is_crowded {
+            return Ok(self.show_from_disk(inputs, &draft, folder)?);
         }
         if draft != folder {
             name_in_order(&draft, folder, self.newest_first == Some(true), |from, to| {
@@ -95,22 +130,64 @@ impl Inputs {
                 }
                 // It lies where any task can change what new files inherit.
                 attributes::reset(from, 0o644)?;
-                self.borrowed.push((from.to_owned(), to.to_owned()));
-                if has_mounts { mount_or_copy(from, to) } else { fs::rename(from, to) }
+                let is_mounted = has_mounts && mount_or_copy(from, to)?;
+                self.borrowed.push(Borrowed { from: from.into(), to: to.into(), is_mounted });
+                if has_mounts { Ok(()) } else { fs::rename(from, to) }
             })?;
             if !self.has_large {
                 fs::remove_dir_all(draft)?;
             }
         }
-        let mut links = Vec::from_iter(inputs.iter().flat_map(|it| it.path.as_ref().zip(Some(it))));
-        if self.newest_first == Some(true) {
-            links.reverse();
-        }
-        for (path, input) in links {
-            symlink(folder.join(path), Path::new(INPUTS).join(&input.name))?;
-        }
+        link_all(inputs, Path::new(INPUTS), self.newest_first == Some(true))?;
         self.bare_bytes = self.used_bytes()?;
-        Ok(self.date_all()?)
+        self.laid_out = self.entries().collect();
+        for (path, then) in &mut self.laid_out {
+            date(path)?;
+            *then = stamp(&path.symlink_metadata()?);
+        }
+        Ok(FOLDERS.map(Path::new).into_iter().try_for_each(date)?)
+    }
+
+    fn show_from_disk(
+        &mut self,
+        inputs: &[InputFile],
+        draft: &Path,
+        folder: &Path,
+    ) -> io::Result<()> {
+        self.has_large = true;
+        FOLDERS.map(Path::new).into_iter().try_for_each(|it| fs::create_dir_all(on_disk(it)))?;
+        name_in_order(draft, &on_disk(folder), false, |from, to| {
+            if !from.starts_with(draft) {
+                self.borrowed.push(Borrowed {
+                    from: from.into(),
+                    to: to.into(),
+                    is_mounted: false,
+                });
+            }
+            fs::rename(from, to).or_else(|_| fs::copy(from, to).map(drop))
+        })?;
+        link_all(inputs, &on_disk(INPUTS.as_ref()), false)?;
+        self.keep_in_memory(false)?;
+        for target in FOLDERS.map(Path::new) {
+            let (whole, scratch) = (on_disk(target), on_disk(target).with_extension("changes"));
+            for entry in WalkDir::new(&whole).contents_first(true) {
+                let entry = entry?;
+                if !entry.path_is_symlink() {
+                    attributes::reset(
+                        entry.path(),
+                        if entry.file_type().is_dir() { 0o755 } else { 0o644 },
+                    )?;
+                }
+                date(entry.path())?;
+            }
+            fs::create_dir(&scratch)?;
+            if !sorting::show(&whole, target, &scratch, MountFlags::empty())? {
+                mount_bind(&whole, target)?;
+            }
+            self.covered.push(target);
+        }
+        (self.bare_bytes, self.laid_out) = (0, self.entries().collect());
+        Ok(())
     }
 
     /// The size of each entry that the task has added, and by how much each input has grown.
@@ -134,39 +211,30 @@ impl Inputs {
             .sum()
     }
 
-    /// Removes what a try has put beside the inputs. Tells whether they are then as they were laid out.
-    pub fn restore(&mut self) -> io::Result<bool> {
-        let mut whole = 0;
-        for (path, now) in Vec::from_iter(self.entries()) {
-            match self.laid_out.get(&path) {
-                Some(then) => whole += usize::from(*then == now),
-                None => {
-                    folder::remove_entry(&path, now.2.is_none()).or_else(folder::ignore_missing)?
-                }
-            }
+    /// Whether the task has written to the disk through those that are mounted from it.
+    pub fn are_written(&self) -> bool {
+        if !self.covered.is_empty() {
+            return self.entries().collect::<HashMap<_, _>>() != self.laid_out;
         }
-        if whole < self.laid_out.len() { Ok(false) } else { self.date_all().map(|()| true) }
+        self.borrowed.iter().any(|it| it.is_mounted && !self.is_as_laid_out(&it.from, &it.to))
     }
 
-    /// Modes need no such pass, since they follow the warden's own mask.
-    fn date_all(&mut self) -> io::Result<()> {
-        let time = Timespec { tv_sec: INPUT_TIME, tv_nsec: 0 };
-        let times = Timestamps { last_access: time, last_modification: time };
-        let date = |path: &Path| utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
-        self.laid_out = self.entries().collect();
-        for (path, then) in &mut self.laid_out {
-            date(path)?;
-            *then = stamp(&path.symlink_metadata()?);
-        }
-        Ok(FOLDERS.map(Path::new).into_iter().try_for_each(date)?)
+    fn is_as_laid_out(&self, file: &Path, name: &Path) -> bool {
+        file.symlink_metadata().is_ok_and(|it| self.laid_out.get(name) == Some(&stamp(&it)))
+    }
+
+    /// Reads those on the disk, which must have their bytes unless the task has changed them.
+    pub fn doubt(&self) -> Option<Doubt> {
+        let is_sound = |(path, sum): &(PathBuf, u32)| sum_of(path).is_ok_and(|it| it == *sum);
+        (!self.sums.iter().all(is_sound) && !self.are_written()).then_some(Doubt::Inputs)
     }
 
     /// Leaves on the shelf only the files that the run has not changed, in any way.
     pub fn give_back(&self) {
-        for (from, to) in &self.borrowed {
-            let now = to.symlink_metadata().ok().map(|it| stamp(&it));
+        let is_whole = !self.covered.is_empty() && !self.borrowed.is_empty() && !self.are_written();
+        for Borrowed { from, to, .. } in &self.borrowed {
             // One that is missing only has to be laid out again.
-            _ = match now.is_some() && now.as_ref() == self.laid_out.get(to) {
+            _ = match is_whole || self.is_as_laid_out(to, to) {
                 true if self.newest_first.is_some() => continue,
                 true => fs::rename(to, from),
                 false => fs::remove_file(from),
@@ -179,14 +247,15 @@ impl Inputs {
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
+        mem::take(&mut self.covered).into_iter().try_for_each(namespaces::unmount)?;
         if !mem::take(&mut self.borrowed).is_empty() {
             // That ends all of their mounts in one call.
             self.keep_in_memory(false)?;
         }
         if mem::take(&mut self.has_large) {
-            folder::remove(Path::new(LARGE_DRAFT))?;
+            folder::remove(Path::new(LARGE))?;
         }
-        self.laid_out = HashMap::new();
+        (self.laid_out, self.sums) = Default::default();
         self.used_folders().try_for_each(folder::empty)
     }
 
@@ -204,89 +273,44 @@ impl Inputs {
     }
 }
 
-/// Gives each entry of the draft its name in `folder`, so that a listing comes sorted. A link stands for
-/// what its text names from the working folder.
-pub fn name_in_order(
-    draft: &Path,
-    folder: &Path,
-    newest_first: bool,
-    mut place_file: impl FnMut(&Path, &Path) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut pending = vec![(draft.to_owned(), folder.to_owned())];
-    while let Some((draft, folder)) = pending.pop() {
-        let mut entries = fs::read_dir(draft)?.collect::<io::Result<Vec<_>>>()?;
-        entries.sort_by_cached_key(fs::DirEntry::file_name);
-        if newest_first {
-            entries.reverse();
-        }
-        for entry in entries {
-            let (kind, to) = (entry.file_type()?, folder.join(entry.file_name()));
-            let from = if kind.is_symlink() { entry.path().read_link()? } else { entry.path() };
-            if kind.is_dir() || kind.is_symlink() && from.is_dir() {
-                fs::create_dir(&to)?;
-                pending.push((from, to));
-            } else {
-                place_file(&from, &to)?;
-            }
+/// Takes from the shelf what is no longer as it was sent. Gives the positions of all that must be sent again.
+pub fn wanted_again(inputs: &mut [InputFile]) -> io::Result<Vec<usize>> {
+    for kept in inputs.iter_mut().flat_map(|it| &mut it.kept) {
+        let path = path_of(kept);
+        if kept.sum.take_if(|sum| sum_of(&path).ok() != Some(*sum)).is_some() {
+            folder::remove_entry(&path, path.is_dir()).or_else(folder::ignore_missing)?;
         }
     }
-    Ok(())
+    Ok((0..inputs.len()).filter(|&it| inputs[it].is_sent()).collect())
 }
 
-pub fn lists_newest_first(folder: &Path) -> io::Result<bool> {
-    for name in ["old", "new"] {
-        File::create_new(folder.join(name))?;
-    }
-    let first = fs::read_dir(folder)?.next().ok_or(ErrorKind::NotFound)??;
-    folder::empty(folder).map(|()| first.file_name() == "new")
+fn on_disk(folder: &Path) -> PathBuf {
+    Path::new(LARGE).join(folder.file_name().unwrap_or_default())
 }
 
-fn unpack(input: &InputFile, bytes: &mut impl Read, folder: &Path) -> Result<(), Fault> {
-    let name = folder.join(input.path.as_ref().unwrap_or(&input.name));
-    let mut bytes = bytes.take(if input.is_sent() { input.size } else { 0 });
-    let failure = |error| blame(&format!("input {}", input.name), error);
-    if input.path.is_some() {
-        fs::create_dir_all(name.parent().unwrap_or(folder))?;
+/// Lists those that have names of their own.
+fn link_all(inputs: &[InputFile], listing: &Path, newest_first: bool) -> io::Result<()> {
+    let mut links = Vec::from_iter(inputs.iter().flat_map(|it| it.path.as_ref().zip(Some(it))));
+    if newest_first {
+        links.reverse();
     }
-    let is_given_twice = input.path.is_some() && name.symlink_metadata().is_ok();
-    let kept = input.kept.as_ref().map(|it| Path::new(RUNNER_FOLDER).join(&it.path));
-    kept.iter().filter(|_| !is_given_twice).try_for_each(|it| symlink(it, &name))?;
-    let path = kept.unwrap_or(name);
-    match &input.form {
-        _ if !input.is_sent() || is_given_twice && input.kept.is_none() => {}
-        InputForm::File => write_file(&mut bytes, &path)?,
-        InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
-        InputForm::FileOf { dataset, path: inner } => {
-            let mut file = File::create_new(path)?;
-            match corvid_tree::extract(&mut bytes, Path::new(inner), &mut file) {
-                Ok(true) => {}
-                Ok(false) | Err(corvid_tree::Error::Damaged(_)) => {
-                    let cause = format!("the input {dataset} holds no file {inner:?}");
-                    return Err(Fault::Task(cause));
-                }
-                Err(error) => return Err(failure(error)),
-            }
-        }
-    }
-    io::copy(&mut bytes, &mut io::sink())?;
-    Ok(())
+    links
+        .into_iter()
+        .try_for_each(|(path, it)| symlink(Path::new(DATA).join(path), listing.join(&it.name)))
 }
 
-/// Linux caches a file in parts as large as its writes, and large parts are quicker to fill and to read.
-fn write_file(bytes: &mut impl Read, path: &Path) -> io::Result<()> {
-    let (mut file, mut part) = (File::create_new(path)?, Vec::new());
-    while bytes.by_ref().take(WRITE_BYTES).read_to_end(&mut part)? > 0 {
-        file.write_all(&part)?;
-        part.clear();
-    }
-    Ok(())
+/// Modes need no such pass, since they follow the warden's own mask.
+fn date(path: &Path) -> io::Result<()> {
+    let time = Timespec { tv_sec: INPUT_TIME, tv_nsec: 0 };
+    let times = Timestamps { last_access: time, last_modification: time };
+    Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
-/// A namespace holds only so many mounts, by default 100,000.
-fn mount_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+/// Tells whether it is mounted.
+fn mount_or_copy(from: &Path, to: &Path) -> io::Result<bool> {
     File::create_new(to)?;
     if from.metadata()?.len() > PAGE_BYTES && mount_bind(from, to).is_ok() {
-        return Ok(());
+        return Ok(true);
     }
-    fs::copy(from, to).map(drop)
+    fs::copy(from, to).map(|_| false)
 }

@@ -11,20 +11,18 @@ use std::path::Path;
 use rustix::fs::{
     AtFlags, CWD, StatVfsMountFlags, Timespec, Timestamps, UTIME_OMIT, statvfs, utimensat,
 };
+use serde::{Deserialize, Serialize};
 
 use super::log::Log;
 use crate::names::{ANCHOR, BUNDLE, DATA, MADE, WORK};
-use crate::protocol::{INPUT_TIME, Program};
+use crate::protocol::INPUT_TIME;
 
-pub const SPOILT: &str = "the program puts its working folder before a path that it was given, and \
-    cannot start again with paths for that, since it has changed its inputs; have it take the paths \
-    as they are";
 /// Only while a try needs it, since a backup may follow links.
 pub const BESIDE: &str = "../proc";
 /// Of a script, only so much is searched.
 const SCRIPT_BYTES: u64 = 256 << 10;
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Joins {
     #[default]
     Unseen,
@@ -63,12 +61,12 @@ impl Joins {
         if self == Self::ByClimbing { words.iter().map(climb).collect() } else { words.to_vec() }
     }
 
-    /// What the next try needs, if the one that has just ended may have been misled.
-    pub fn after(self, program: &Program, log: &Log) -> Option<Self> {
-        match (self, program) {
-            (_, Program::Synthetic(_)) | (Self::ByClimbing, _) => None,
-            (Self::Unseen, _) => has_left_traces(log).then_some(Self::ByLink),
-            (Self::ByLink, _) => may_have_listed().then_some(Self::ByClimbing),
+    /// What the next try needs. If that is another, this one may have been misled.
+    pub fn after(self, log: &Log) -> Self {
+        match self {
+            Self::Unseen if has_left_traces(log) => Self::ByLink,
+            Self::ByLink if may_have_listed() => Self::ByClimbing,
+            _ => self,
         }
     }
 }

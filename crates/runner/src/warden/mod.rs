@@ -6,10 +6,12 @@ mod bundles;
 mod calls;
 mod family;
 mod folder;
+mod heaps;
 mod inherited;
 mod inputs;
 mod joins;
 mod keeper;
+mod lessons;
 mod listener;
 mod log;
 mod lookups;
@@ -32,9 +34,11 @@ mod sentry;
 mod settings;
 mod shared;
 mod size;
+mod sorting;
 mod stand_ins;
 mod stdout;
 mod sys;
+mod unpacking;
 mod watch;
 mod ways;
 
@@ -53,12 +57,13 @@ use self::folder::Folder;
 pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
-use self::joins::Joins;
 use self::keeper::Keeper;
+use self::lessons::Habits;
+pub use self::lessons::Lessons;
 use self::log::Log;
 use self::openings::Held;
 use self::outsiders::Outsiders;
-use self::places::{Places, Survey};
+use self::places::Places;
 use self::processors::Processors;
 pub use self::program::find as find_program;
 use self::progress::Progress;
@@ -67,6 +72,7 @@ use self::room::Counter;
 use self::sandbox::{Granted, Sandbox};
 pub use self::sandbox::{available as landlock_available, installed_files};
 use self::sentry::Sentry;
+pub use self::settings::{Snapshot, is_setting};
 use self::shared::SharedFolders;
 use self::size::Size;
 use self::stdout::{Stdout, Terms};
@@ -79,10 +85,6 @@ use crate::{Doubt, checkpoints};
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
     be given it here; have it write to {output} instead";
-const SPOILT: &str = "the program's files outgrew its memory, and it cannot start again on the disk, \
-    since it has changed its inputs; have it change copies, or give the kind more `memory`";
-const REOPENED_LATE: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
-    start again for that, since it has changed its inputs; have it write to {output} instead";
 const UNWATCHED: &str = "this user has no inotify instance or watch left";
 /// Programs read their settings as they start.
 const INQUIRY_TIME: Duration = Duration::from_secs(5);
@@ -98,8 +100,12 @@ enum Fault {
     Host(io::Error),
     /// The disk cannot hold an output of this size.
     NoRoom(u64),
-    /// Its files are more than it may keep in memory.
+    /// Its files are more than it may keep in memory, or it writes to an input on the disk.
     Outgrown,
+    /// Only a try whose openings are noted can tell whether that matters.
+    SettingReplaced,
+    /// The program needs to be started otherwise.
+    Misled(Habits),
     /// The program opened its standard output again, which may have truncated it.
     Reopened,
     /// The try does not count, for this reason, and neither the task nor the machine is to blame.
@@ -127,14 +133,6 @@ enum Try {
     Another(Terms),
 }
 
-/// What the earlier tries of a run ask of the next.
-#[derive(Default)]
-struct Lessons {
-    terms: Terms,
-    survey: Survey,
-    joins: Joins,
-}
-
 struct Warden {
     node: File,
     folder: Folder,
@@ -149,7 +147,7 @@ struct Warden {
     can_hold_calls: LazyCell<bool>,
     counter: Option<Counter>,
     kills: Kills,
-    forks: Option<RefusedForks>,
+    forks: RefusedForks,
     events: Option<OwnedFd>,
     keeper: Option<Keeper>,
     /// Or why there is none.
@@ -178,7 +176,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         can_hold_calls: LazyCell::new(openings::can_be_held),
         counter: None,
         kills: Kills::default(),
-        forks: None,
+        forks: RefusedForks::default(),
         events: None,
         keeper: None,
         sentry: Err(Doubt::Signals),
@@ -220,14 +218,7 @@ impl Warden {
 
         // After a failure the mounts are in no known state, so this warden must end.
         self.prepare(&order)?;
-        let sent_bytes = order.inputs.iter().filter(|it| it.is_sent()).map(|it| it.size).sum();
-        let mut bytes =
-            io::BufReader::with_capacity(INPUT_BUFFER_BYTES, (&self.node).take(sent_bytes));
-        let laid_out = self.inputs.lay_out(&order.inputs, &mut bytes);
-        io::copy(&mut bytes, &mut io::sink())?;
-        if self.receive()? != [GO] {
-            return Err(io::Error::other("the inputs do not match their order"));
-        }
+        let laid_out = self.receive_inputs(&mut order)?;
 
         if let Some(locker) = &mut order.checkpoint {
             locker.note_readable_files(&order.machine);
@@ -243,12 +234,47 @@ impl Warden {
             Err(Fault::Reopened) => Verdict::Failed(format!("{REOPENED}\n{log}")),
             Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
             Err(Fault::Disturbed(cause)) => Verdict::Aborted(cause),
-            Err(Fault::Outgrown) => unreachable!("another try follows"),
+            Err(Fault::Outgrown | Fault::Misled(_) | Fault::SettingReplaced) => {
+                unreachable!("another try follows")
+            }
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
         };
         self.inputs.give_back();
         // Answering first lets the node store this output while the folder is cleared.
         self.node.write_all(&protocol::encode(&verdict)?)?;
+        self.clear()
+    }
+
+    fn receive_inputs(&mut self, order: &mut Order) -> io::Result<Result<(), Fault>> {
+        let sent_bytes = order.inputs.iter().filter(|it| it.is_sent()).map(|it| it.size).sum();
+        let mut bytes =
+            io::BufReader::with_capacity(INPUT_BUFFER_BYTES, (&self.node).take(sent_bytes));
+        let laid_out = self.inputs.lay_out(&mut order.inputs, &mut bytes);
+        io::copy(&mut bytes, &mut io::sink())?;
+        if self.receive()? != [GO] {
+            return Err(io::Error::other("the inputs do not match their order"));
+        }
+        Ok(laid_out)
+    }
+
+    /// Leaves nothing of the last try, whose inputs it may have changed in ways that no time shows.
+    fn start_afresh(&mut self, order: &mut Order, in_memory: bool) -> Result<(), Fault> {
+        self.inputs.give_back();
+        self.clear()?;
+        self.folder.keep_in_memory(in_memory)?;
+        let is_command = matches!(order.program, Program::Command { .. });
+        self.inputs
+            .keep_in_memory(is_command && order.access.is_some() && self.folder.has_mounts())?;
+        let again = protocol::encode(&Verdict::Again(inputs::wanted_again(&mut order.inputs)?))?;
+        let mut exchange = || {
+            self.node.write_all(&again)?;
+            while self.receive()? != [ORDER] {}
+            self.receive_inputs(order)
+        };
+        exchange().map_err(|_| Fault::Dismissed)?
+    }
+
+    fn clear(&mut self) -> io::Result<()> {
         self.shared.clear()?;
         self.folder.clear()?;
         self.inputs.clear()
@@ -320,17 +346,18 @@ impl Warden {
     }
 
     fn run(&mut self, order: &mut Order, log: &mut Log) -> Result<Verdict, Fault> {
-        let (name, search_path) = (order.program.name(), &order.search_path);
+        let (name, search_path) = (order.program.name(), &order.search_path.clone());
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        let mut next = Lessons::default();
+        let (mut next, mut terms) = (Lessons::default(), Terms::default());
         next.survey.inquires = order.inquires;
-        let ended =
-            self.supervise_until_settled(order, &program, &mut next, log).and_then(|of_try| {
+        let ended = self
+            .supervise_until_settled(order, &program, &mut next, &mut terms, log)
+            .and_then(|of_try| {
                 let (blob, bytes) = output::collect(order, &self.folder.beside(&order.spool))?;
-                let (doubt, refusals) =
-                    (self.doubt_of(order, of_try), next.survey.refusals.report());
+                let doubt = self.doubt_of(order, of_try).or_else(|| self.inputs.doubt());
+                let refusals = next.survey.refusals.report();
                 Ok(Verdict::Finished { blob, bytes, doubt, refusals, log: log.to_string() })
             });
         match ended {
@@ -345,7 +372,7 @@ impl Warden {
                 let mut text =
                     cause.into_iter().fold(reason, |all, cause| format!("{all}: {cause}"));
                 if [watch::EXITED, output::MISSING].iter().any(|it| text.starts_with(it)) {
-                    self.inquire(order, &program, &mut next)?;
+                    self.inquire(order, &program, &mut next, &terms)?;
                 }
                 text.extend(next.survey.refusals.report().map(|it| format!("\n{it}")));
                 Err(Fault::Task(text))
@@ -361,21 +388,17 @@ impl Warden {
         order: &mut Order,
         program: &Path,
         next: &mut Lessons,
+        terms: &Terms,
     ) -> Result<(), Fault> {
         let is_idle = order.inquires || order.access.is_none() || !order.limits.patrol;
         // It would keep checkpoints.
-        if is_idle
-            || self.may_be_shut_down.get()
-            || order.checkpoint.is_some()
-            || !self.inputs.restore()?
-        {
+        if is_idle || self.may_be_shut_down.get() || order.checkpoint.is_some() {
             return Ok(());
         }
-        self.shared.clear()?;
-        self.folder.clear()?;
+        self.start_afresh(order, self.folder.is_in_memory())?;
         next.survey.begin_inquiry();
         order.limits.time = order.limits.time.min(INQUIRY_TIME);
-        let tried = self.supervise(order, program, next, &mut Log::new(0));
+        let tried = self.supervise(order, program, next, *terms, &mut Log::new(0));
         self.folder.unlock()?;
         if let Err(Fault::Dismissed) = tried { Err(Fault::Dismissed) } else { Ok(()) }
     }
@@ -394,16 +417,16 @@ impl Warden {
         order: &Order,
         ended: Result<T, Fault>,
     ) -> Result<T, Fault> {
-        if let Some(locker) = &order.checkpoint
-            && matches!(ended, Err(Fault::Task(_)))
-            && !self.may_be_shut_down.get()
-        {
-            locker
-                .file(&self.folder.beside(checkpoints::FOLDER))
-                .discard()
-                .map_err(io::Error::other)?;
+        if matches!(ended, Err(Fault::Task(_))) && !self.may_be_shut_down.get() {
+            self.discard_checkpoint(order)?;
         }
         ended
+    }
+
+    fn discard_checkpoint(&self, order: &Order) -> io::Result<()> {
+        let mut files =
+            order.checkpoint.iter().map(|it| it.file(&self.folder.beside(checkpoints::FOLDER)));
+        files.try_for_each(|it| it.discard()).map_err(io::Error::other)
     }
 
     /// Starts the program again if its files outgrow memory or something has disturbed it,
@@ -412,9 +435,10 @@ impl Warden {
     /// only once the program is known to need that, or if that cannot be told.
     fn supervise_until_settled(
         &mut self,
-        order: &Order,
+        order: &mut Order,
         program: &Path,
         next: &mut Lessons,
+        terms: &mut Terms,
         log: &mut Log,
     ) -> Result<Option<Doubt>, Fault> {
         let prints = order.output == OutputForm::Stdout;
@@ -424,41 +448,35 @@ impl Warden {
         let mut disturbed = 0;
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
-            let mut tried = self.supervise(order, program, next, log);
-            let has_ended =
-                matches!(tried, Ok(_) | Err(Fault::Task(_))) && !self.may_be_shut_down.get();
-            let joins = has_ended.then(|| next.joins.after(&order.program, log)).flatten();
-            if let Some(joins) = joins {
-                (next.joins, tried) = (joins, Err(Fault::Task(joins::SPOILT.into())));
-            }
+            let tried = self.supervise(order, program, next, *terms, log);
             let tried = self.discard_checkpoint_if_failed(order, tried);
             self.folder.unlock()?;
             match tried {
-                Err(Fault::Task(_)) if joins.is_some() && self.inputs.restore()? => {}
+                Err(Fault::Misled(habits)) => {
+                    // It may hold paths that the next try is not given.
+                    if std::mem::replace(&mut next.habits, habits).joins != habits.joins {
+                        self.discard_checkpoint(order)?;
+                    }
+                }
+                Err(Fault::SettingReplaced) => {
+                    next.survey.begin_noting_settings();
+                    self.discard_checkpoint(order)?;
+                }
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
-                    if !self.may_be_shut_down.get()
-                        && next.survey.end_if_intrusive()
-                        && self.inputs.restore()? => {}
-                Ok(Try::Last(doubt)) => return Ok(doubt),
-                Ok(Try::Another(terms)) => next.terms = terms,
-                Err(Fault::Reopened) if *self.can_hold_calls => {
-                    next.terms = next.terms.stricter().ok_or(Fault::Reopened)?;
-                }
-                Err(Fault::Disturbed(_))
-                    if disturbed < MOST_DISTURBED && self.inputs.restore()? =>
+                    if !self.may_be_shut_down.get() && next.survey.end_if_intrusive() =>
                 {
-                    disturbed += 1;
+                    self.discard_checkpoint(order)?;
                 }
+                Ok(Try::Last(doubt)) => return Ok(doubt),
+                Ok(Try::Another(stricter)) => *terms = stricter,
+                Err(Fault::Reopened) if *self.can_hold_calls => {
+                    *terms = terms.stricter().ok_or(Fault::Reopened)?;
+                }
+                Err(Fault::Disturbed(_)) if disturbed < MOST_DISTURBED => disturbed += 1,
                 Err(Fault::Outgrown) => stays_in_memory = false,
                 Err(fault) => return Err(fault),
             }
-            if !self.inputs.restore()? {
-                let has_outgrown = stays_in_memory != self.folder.is_in_memory();
-                return Err(Fault::Task(if has_outgrown { SPOILT } else { REOPENED_LATE }.into()));
-            }
-            self.shared.clear()?;
-            self.folder.clear()?;
-            self.folder.keep_in_memory(stays_in_memory)?;
+            self.start_afresh(order, stays_in_memory)?;
             *log = Log::new(order.limits.log_bytes);
         }
     }
@@ -468,6 +486,7 @@ impl Warden {
         order: &Order,
         program: &Path,
         lessons: &mut Lessons,
+        terms: Terms,
         log: &mut Log,
     ) -> Result<Try, Fault> {
         let resume = |locker| {
@@ -478,6 +497,19 @@ impl Warden {
             )
         };
         let mut progress = order.checkpoint.as_ref().map(resume).transpose()?;
+        // Those of this run's own tries are the later ones.
+        let resumed = progress.as_mut().and_then(|it| it.lessons.take());
+        if let Some(resumed) = resumed.filter(|_| !lessons.are_own) {
+            *lessons = resumed;
+        }
+        lessons.are_own = true;
+        if progress.as_ref().is_some_and(|it| it.was_outdated) {
+            self.discard_checkpoint(order)?;
+            // That may happen every night.
+            if *self.can_hold_calls {
+                lessons.survey.begin_noting_settings();
+            }
+        }
         if let Some(access) = &order.access {
             self.shared.make_copies(order.limits.memory_bytes)?;
             self.sandbox.prepare(program, access, &self.shared)?;
@@ -488,13 +520,13 @@ impl Warden {
             fs::create_dir(output::path(order))?;
         }
         let events = self.events.as_ref().map(AsFd::as_fd);
-        let create = || Stdout::create(events, lessons.terms);
+        let create = || Stdout::create(events, terms);
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
         is_command.then(|| anchor::open(order)).transpose()?;
         if let Program::Command { words, .. } = &order.program {
-            lessons.joins.prepare(program, words)?;
+            lessons.habits.joins.prepare(program, words)?;
         }
         let choose =
             || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());
@@ -504,7 +536,11 @@ impl Warden {
         let null = File::open("/dev/null")?;
         let tripwire;
         let mut launch = Launch {
-            environment: &order.environment,
+            environment: if lessons.habits.fills_heap {
+                &order.unbounded_environment
+            } else {
+                &order.environment
+            },
             stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
@@ -532,8 +568,7 @@ impl Warden {
             tripwire = openings::tripwire(places.held()).map_err(io::Error::other)?;
             launch.tripwire = Some(&tripwire);
         }
-        let forks = (!order.checks_writes)
-            .then(|| self.forks.get_or_insert_with(|| RefusedForks::find(&order.machine)).count());
+        let forks = (!order.checks_writes).then(|| self.forks.note(&order.machine));
         let keeper = self.keeper.as_ref().filter(|_| !order.suspendable);
         keeper.map(Keeper::forget_pauses);
         let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);
@@ -541,7 +576,7 @@ impl Warden {
         processors.as_mut().map(Processors::join);
         let started = match &order.program {
             Program::Command { words, .. } => {
-                let words = lessons.joins.words(words);
+                let words = lessons.habits.joins.words(words);
                 sys::spawn(&launch, &anchor::path_of(program, order), &words, filter.as_deref())
             }
             Program::Synthetic(args) => {
@@ -557,6 +592,7 @@ impl Warden {
         let watch = Watch {
             warden: self,
             order,
+            habits: lessons.habits,
             leader,
             printed,
             stdout,

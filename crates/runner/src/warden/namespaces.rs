@@ -20,8 +20,8 @@ use super::sys;
 
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 /// A bound that a task could reach would fail its writes unseen. With none at all, the kernel would
-/// not count what is used.
-const OUT_OF_REACH: &str = "size=1024t,nr_inodes=1g";
+/// not count what is used. A 32-bit program can be told of no more than 2^32 pages.
+const OUT_OF_REACH: &str = "size=15t,nr_inodes=1g";
 /// About what the kernel takes for a file's inode and name.
 const INODE_BYTES: u64 = 1 << 10;
 

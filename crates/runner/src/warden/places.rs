@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
 
 use super::Fault;
 use super::family::Process;
@@ -19,6 +20,7 @@ use super::refusals::Refusals;
 use super::room::{Counter, Room};
 use super::sandbox::Granted;
 use super::semaphores::is_semaphore;
+use super::settings::Opened;
 use super::shared::{SharedFolders, needed_by};
 use super::stand_ins::{self, Need, StandIns};
 use crate::protocol::Order;
@@ -27,7 +29,7 @@ use crate::protocol::Order;
 const SEMAPHORE_BYTES: u64 = 1 << 20;
 
 /// What the tries of a run have shown of its writes.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     /// By the device of each further file system: a folder on it, and the most that the run may keep there.
     disks: BTreeMap<u64, (PathBuf, Counter, u64)>,
@@ -35,14 +37,23 @@ pub struct Survey {
     is_over: bool,
     need: Need,
     has_stopped_step: bool,
+    /// Noted only once a setting has changed under the task, since it takes holding up every opening.
+    pub opened: Option<Opened>,
     /// Whether every opening is to be held up, so that `refusals` has all.
+    #[serde(skip)]
     pub inquires: bool,
+    #[serde(skip)]
     pub refusals: Refusals,
 }
 
 impl Survey {
     pub fn begin_inquiry(&mut self) {
         (self.inquires, self.is_over) = (true, false);
+    }
+
+    /// The task must then begin afresh.
+    pub fn begin_noting_settings(&mut self) {
+        (self.opened, self.was_interrupted, self.is_over) = (Some(Opened::default()), false, false);
     }
 
     /// Whether the last try must be made again, with only the calls held up that it needs.
@@ -52,7 +63,7 @@ impl Survey {
 }
 
 pub struct Places<'a> {
-    survey: &'a mut Survey,
+    pub survey: &'a mut Survey,
     /// `None` if the sandbox is off.
     granted: Option<&'a Granted>,
     pub stand_ins: StandIns,
@@ -93,9 +104,10 @@ impl<'a> Places<'a> {
         held.openings = is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
         held.stops = survey.has_stopped_step;
-        held.inquiry = survey.inquires && granted.is_some() && !survey.is_over;
-        held.connections =
-            held.inquiry || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
+        let inquires = survey.inquires && granted.is_some();
+        held.inquiry = (inquires || survey.opened.is_some()) && !survey.is_over;
+        held.connections = held.inquiry && inquires
+            || order.limits.patrol && granted.is_some_and(|it| it.sockets.judged);
         for (&disk, (folder, counter, most)) in &survey.disks {
             rooms.insert(disk, (Room::measure(folder, *counter), *most));
         }
@@ -139,14 +151,15 @@ impl<'a> Places<'a> {
         Ok(())
     }
 
-    /// A signal has interrupted a call that was held up. Tells whether the try can still count.
-    pub fn note_interruption(&mut self) -> Result<bool, Fault> {
+    /// A signal has interrupted a call that was held up. If another try could hold up fewer, this
+    /// one goes on only as a survey, and so does any that resumes it.
+    pub fn note_interruption(&mut self) -> Result<(), Fault> {
         if self.survey.need == Need::Folder || self.held.semaphores {
             return Err(Fault::Disturbed(stand_ins::LACK.into()));
         }
         let can_hold_fewer = self.held.paths || self.held.openings || self.held.inquiry;
         self.survey.was_interrupted |= can_hold_fewer;
-        Ok(!can_hold_fewer)
+        Ok(())
     }
 
     /// This process has stopped, and no sentry tells for whom. A try that holds up the task's own stops does.
@@ -161,7 +174,8 @@ impl<'a> Places<'a> {
     }
 
     pub fn note_opening(&mut self, path: &Path, flags: i32) {
-        if let Some(granted) = self.granted {
+        self.survey.opened.iter_mut().for_each(|it| it.note(path));
+        if let Some(granted) = self.granted.filter(|_| self.survey.inquires) {
             self.survey.refusals.note_opening(granted, path, flags);
         }
     }

@@ -19,7 +19,8 @@ use corvid_tree::Entry;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, family, folder, sys};
+use super::inputs::Inputs;
+use super::{Fault, Lessons, family, folder, sys};
 use crate::Doubt;
 use crate::checkpoints::{Header, Locker};
 use crate::protocol::{self, CHECKPOINT};
@@ -37,6 +38,10 @@ pub struct Progress<'a> {
     pub ran_before: Duration,
     /// What makes this run unsure so far, or made one that it goes on from.
     pub doubt: Option<Doubt>,
+    /// Those of the try that it goes on from.
+    pub lessons: Option<Lessons>,
+    /// There was one, but settings have changed since that the task may have read.
+    pub was_outdated: bool,
     copier: Option<Copier>,
     rests_until: Instant,
 }
@@ -73,13 +78,19 @@ impl<'a> Progress<'a> {
             last: None,
             ran_before: Duration::ZERO,
             doubt,
+            lessons: None,
+            was_outdated: false,
             copier: None,
             rests_until: Instant::now(),
         };
         if let Ok((header, archive)) = locker.open(&progress.kept_in) {
+            let opened = header.lessons.survey.opened.as_ref();
+            if !header.settings.agrees_with(&locker.settings, opened) {
+                return Ok(Self { was_outdated: true, lessons: Some(header.lessons), ..progress });
+            }
             corvid_tree::unpack(archive, &path_of(header.number)).map_err(io::Error::other)?;
             (progress.last, progress.ran_before) = (Some(header.number), header.ran);
-            progress.doubt = header.doubt.or(doubt);
+            (progress.doubt, progress.lessons) = (header.doubt.or(doubt), Some(header.lessons));
         }
         Ok(progress)
     }
@@ -108,13 +119,21 @@ impl<'a> Progress<'a> {
     }
 
     /// Begins to copy a checkpoint to the disk. One for which no process can be had is tried again.
-    pub fn begin_copy(&mut self, number: u64, ran: Duration) -> io::Result<()> {
+    pub fn begin_copy(
+        &mut self,
+        number: u64,
+        ran: Duration,
+        lessons: Lessons,
+        inputs: &Inputs,
+    ) -> io::Result<()> {
         assert!(self.copier.is_none(), "an older checkpoint could replace a newer one");
         let (socket, theirs) = UnixStream::pair()?;
-        let header = Header { number, ran: self.ran_before + ran, doubt: self.doubt };
+        let (ran, settings) = (self.ran_before + ran, self.locker.settings.clone());
+        let mut header = Header { number, ran, doubt: self.doubt, lessons, settings };
         let this = &*self;
-        let started = sys::assist(theirs, |mut warden| {
-            let answer = postcard::to_extend(&this.copy(header), Vec::new());
+        let started = sys::assist(theirs, move |mut warden| {
+            let copied = this.copy(&mut header, inputs);
+            let answer = postcard::to_extend(&(copied, header.doubt), Vec::new());
             warden.write_all(&answer.map_err(io::Error::other)?)
         });
         if let Ok(pid) = started {
@@ -139,6 +158,10 @@ impl<'a> Progress<'a> {
         let copied = socket.read_to_end(&mut answer).and_then(|_| protocol::decode(&answer));
         family::reap_helper(pid);
         self.rests_until = began + began.elapsed() * COPYING_SHARE;
+        let copied = copied.map(|(copied, doubt): (Copied, Option<Doubt>)| {
+            self.doubt = self.doubt.or(doubt);
+            copied
+        });
         match copied {
             Ok(Copied::Bad(reason)) => Err(Fault::Task(reason)),
             Ok(Copied::Changed) | Err(_) => Ok(false),
@@ -149,7 +172,7 @@ impl<'a> Progress<'a> {
         }
     }
 
-    fn copy(&self, header: Header) -> Copied {
+    fn copy(&self, header: &mut Header, inputs: &Inputs) -> Copied {
         let path = path_of(header.number);
         let (before, bytes) = (folder::state_of(&path), folder::size(&path));
         let mut entries = corvid_tree::entries(&path);
@@ -160,6 +183,8 @@ impl<'a> Progress<'a> {
         if !is_in_place() || !self.declared().is_ok_and(|highest| highest == Some(header.number)) {
             return Copied::Changed;
         }
+        // This reads them, so it comes after the files are open.
+        header.doubt = header.doubt.or_else(|| inputs.doubt());
         let is_superseded = || self.declared().is_ok_and(|highest| highest > Some(header.number));
         let files = Vec::from_iter(opened.iter().flatten().cloned());
         let is_only_deleted = || is_all_open && files.iter().all(|it| is_unwritten(&path, it));

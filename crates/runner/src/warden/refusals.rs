@@ -17,7 +17,7 @@ const MOST: usize = 20;
 /// Opening these gains a task nothing, since it has neither a terminal nor a name server.
 const USELESS: [&str; 2] = ["/dev/tty", "/etc/resolv.conf"];
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Refusals(BTreeSet<String>);
 
 impl Refusals {
@@ -86,5 +86,6 @@ impl Refusals {
 
 /// A path by which the warden reaches what the process with this folder in `/proc` would.
 pub fn as_seen_by(process: &Path, path: &Path) -> PathBuf {
-    path.strip_prefix("/proc/self").map_or(process.join("cwd").join(path), |it| process.join(it))
+    let own = path.strip_prefix("/proc/self").or(path.strip_prefix("/proc/thread-self"));
+    own.map_or(process.join("cwd").join(path), |it| process.join(it))
 }

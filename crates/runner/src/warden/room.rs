@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
+
 use super::family::{Process, Stat};
 use super::folder::ENTRY_BYTES;
 use super::sys;
@@ -77,22 +79,29 @@ fn lower_limit(soft: u64, hard: u64) -> Option<u64> {
 }
 
 /// The line of `/proc/<pid>/io` that tells what a process has written to the working folder's disk.
-#[derive(Clone, Copy)]
-pub struct Counter(&'static str);
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Counter {
+    ToDisks,
+    /// To files, pipes and devices alike.
+    ToAnything,
+}
 
 impl Counter {
-    const TO_DISKS: Self = Self("write_bytes: ");
-    /// To files, pipes and devices alike.
-    const TO_ANYTHING: Self = Self("wchar: ");
+    fn key(self) -> &'static str {
+        match self {
+            Self::ToDisks => "write_bytes: ",
+            Self::ToAnything => "wchar: ",
+        }
+    }
 
     /// Some file systems, such as tmpfs, add nothing to the count for disks.
     pub fn find(folder: &Path) -> Self {
-        let Ok(mut file) = tempfile::tempfile_in(folder) else { return Self::TO_ANYTHING };
-        let before = Self::TO_DISKS.read(&[]).bytes;
+        let Ok(mut file) = tempfile::tempfile_in(folder) else { return Self::ToAnything };
+        let before = Self::ToDisks.read(&[]).bytes;
         let written = file.write_all(&[1; PROBE_BYTES]);
         let counts =
-            written.is_ok() && Self::TO_DISKS.read(&[]).bytes >= before + PROBE_BYTES as u64;
-        if counts { Self::TO_DISKS } else { Self::TO_ANYTHING }
+            written.is_ok() && Self::ToDisks.read(&[]).bytes >= before + PROBE_BYTES as u64;
+        if counts { Self::ToDisks } else { Self::ToAnything }
     }
 
     /// The count of a process includes those of the children it has reaped. Nothing counts new files,
@@ -103,7 +112,7 @@ impl Counter {
         let mut written = Amount::default();
         for counts in files.flat_map(fs::read_to_string) {
             let count = |key| counts.lines().find_map(|it| it.strip_prefix(key)?.parse().ok());
-            written.bytes += count(self.0).unwrap_or(0);
+            written.bytes += count(self.key()).unwrap_or(0);
             written.files += count("syscw: ").unwrap_or(0);
         }
         written

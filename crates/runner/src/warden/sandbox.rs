@@ -53,11 +53,6 @@ const SYSTEM: &[&str] = &[
 /// Where a driver's library finds its hardware.
 const HARDWARE: [&str; 5] = ["/sys/bus", "/sys/class", "/sys/dev", "/sys/devices", "/sys/module"];
 
-/// The settings whose change voids a checkpoint, by the start of their names. A machine may change
-/// others at every start.
-const RUNTIME_SETTINGS: &[&str] =
-    &["alternatives", "crypto-policies", "fonts", "java", "ld.so.cache", "perl", "python"];
-
 /// The search for secrets among the settings counts for this many times as long as it took.
 const SEARCH_SHARE: u32 = 200;
 
@@ -131,24 +126,31 @@ impl Granted {
 
     /// Fails if one leads to another file now. That is closed to the task, which may take it for missing.
     /// The same goes for a device whose rights may have been taken away for a while.
-    pub fn check(&self) -> io::Result<()> {
+    /// A setting matters only if the task has opened it, so it gives those that were replaced.
+    pub fn check(&self) -> io::Result<Vec<&Path>> {
         if let Some((path, _)) = self.device.iter().find(|it| Self::changed_at(&it.0) != it.1) {
             let cause = format!("{path:?} changed during the run, and may have been closed to it");
             return Err(io::Error::other(cause));
         }
         self.ways.check()?;
         if self.is_current() {
-            return Ok(());
+            return Ok(Vec::new());
         }
+        let mut all = Vec::new();
         for (path, then) in &self.watched {
             if Self::file_at(path).is_some_and(|now| Some(now) != *then) {
-                let cause =
-                    format!("{path:?} was replaced during the run, and so was closed to it");
-                return Err(io::Error::other(cause));
+                if !settings::is_setting(path) || path.canonicalize().is_ok_and(|it| it != *path) {
+                    return Err(replaced(path));
+                }
+                all.push(&**path);
             }
         }
-        Ok(())
+        Ok(all)
     }
+}
+
+pub fn replaced(path: &Path) -> io::Error {
+    io::Error::other(format!("{path:?} was replaced during the run, and so was closed to it"))
 }
 
 #[derive(PartialEq)]
@@ -329,10 +331,9 @@ pub fn installed_files() -> Vec<PathBuf> {
     let mut open = Open::default();
     open.add_system(Vec::new(), Settings::find(), &mut Lookups::begin());
     let mut all = open.whole;
-    all.retain(|path| match path.strip_prefix("/etc") {
-        Ok(name) => RUNTIME_SETTINGS.iter().any(|it| name.to_string_lossy().starts_with(it)),
-        Err(_) => !["/dev", "/proc", "/sys", "/nix", "/var"].iter().any(|it| path.starts_with(it)),
-    });
+    let is_unversioned =
+        |path: &Path| ["/dev", "/proc", "/sys", "/nix"].iter().any(|it| path.starts_with(it));
+    all.retain(|path| !is_unversioned(path) && !settings::is_record(path));
     all.sort();
     all.dedup_by(|inner, outer| inner.starts_with(outer));
     all

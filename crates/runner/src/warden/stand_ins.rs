@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::lookups::MAX_LINKS;
 use super::openings::{read_memory, read_path, start_of, write_memory};
@@ -137,7 +138,7 @@ pub fn is_narrow(call: &libc::seccomp_notif) -> bool {
 }
 
 /// What a run has asked of the stand-ins.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Need {
     #[default]
     Nothing,

@@ -14,15 +14,16 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 
 use super::family::{Census, Process};
 use super::keeper::{Keeper, STANDSTILL};
+use super::lessons::{Habits, Lessons};
 use super::listener::Listener;
 use super::log::Log;
 use super::outsiders::{Outsiders, PAUSED};
 use super::places::Places;
 use super::processors::Processors;
 use super::progress::Progress;
-use super::sandbox::Granted;
+use super::sandbox::{self, Granted};
 use super::stdout::Stdout;
-use super::{Fault, Try, Warden, family, folder, memory, open, openings};
+use super::{Fault, Try, Warden, family, folder, heaps, memory, open, openings};
 use crate::Doubt;
 use crate::machine;
 use crate::protocol::{Order, PROGRESSED, RESUME, SUSPEND};
@@ -38,6 +39,8 @@ const PATROL_SHARE: u32 = 50;
 /// For so long the warden stays on the task's processors.
 const JOINED_TIME: Duration = Duration::from_millis(10);
 const LEFTOVER_GAP: Duration = Duration::from_millis(5);
+/// So many readings empty the largest pipe that a user may have by default.
+const PIPE_READINGS: usize = 64;
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
@@ -58,6 +61,7 @@ const UNWATCHED: &str = "this user has no inotify instance or watch left, by whi
 pub(super) struct Watch<'a, 'o> {
     pub warden: &'a Warden,
     pub order: &'a Order,
+    pub habits: Habits,
     pub leader: Pid,
     pub printed: PipeReader,
     pub stdout: Option<Stdout<'a>>,
@@ -81,6 +85,14 @@ pub(super) struct Watch<'a, 'o> {
 impl Watch<'_, '_> {
     /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
     pub fn until_over(mut self) -> Result<Try, Fault> {
+        let ended = self.conclude();
+        if matches!(ended, Ok(_) | Err(Fault::Task(_))) && !self.warden.may_be_shut_down.get() {
+            self.check_conduct()?;
+        }
+        ended
+    }
+
+    fn conclude(&mut self) -> Result<Try, Fault> {
         let mut watched = self.watch();
         if matches!(watched, Ok(()) | Err(Fault::Task(_))) {
             watched = self.check_undisturbed(&[]).and(watched);
@@ -308,24 +320,61 @@ impl Watch<'_, '_> {
         let Some(number) = declared.flatten() else { return Ok(()) };
         let family = family::descendants()?;
         self.check_machine(&family)?;
-        let counts = self.check_undisturbed(&family)?;
+        self.check_undisturbed(&family)?;
+        self.check_conduct()?;
         let doubt = self.doubt_so_far()?;
-        let Some(progress) = self.progress.as_mut().filter(|_| counts) else { return Ok(()) };
+        let Some(progress) = &mut self.progress else { return Ok(()) };
         progress.doubt = doubt;
-        Ok(progress.begin_copy(number, ran)?)
+        let lessons =
+            Lessons { habits: self.habits, survey: self.places.survey.clone(), are_own: true };
+        Ok(progress.begin_copy(number, ran, lessons, &self.warden.inputs)?)
+    }
+
+    /// Whether the way in which the program was started has suited what it has done so far. Like
+    /// [`Self::check_undisturbed`], it comes before each checkpoint and at the end.
+    fn check_conduct(&mut self) -> Result<(), Fault> {
+        if !self.order.limits.patrol {
+            return Ok(());
+        }
+        for _ in 0..PIPE_READINGS {
+            if !self.read_log()? {
+                break;
+            }
+        }
+        let (was_full, mut needed) = (heaps::one_was_full(self.log), self.habits);
+        refuse_if(was_full && needed.fills_heap, || heaps::FULL.into())?;
+        (needed.joins, needed.fills_heap) =
+            (needed.joins.after(self.log), needed.fills_heap || was_full);
+        if needed != self.habits {
+            return Err(Fault::Misled(needed));
+        }
+        // Only a try on the disk has the room there watched.
+        let is_unwatched = self.warden.folder.is_in_memory() && !self.order.checks_writes;
+        if is_unwatched && self.warden.inputs.are_written() { Err(Fault::Outgrown) } else { Ok(()) }
     }
 
     /// Waits for the helpers' word, so that the answer covers all that the task has done so far.
-    /// Gives `false` if the try goes on only as a survey.
-    fn check_undisturbed(&mut self, family: &[Process]) -> Result<bool, Fault> {
+    fn check_undisturbed(&mut self, family: &[Process]) -> Result<(), Fault> {
         self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))?;
         self.check_outsiders(family)?;
         let granted = self.warden.sandbox.granted().filter(|_| self.order.limits.patrol);
-        granted.map_or(Ok(()), Granted::check)?;
-        let Some(listener) = &mut self.listener else { return Ok(true) };
+        let replaced = granted.map(Granted::check).transpose()?;
+        self.settle_calls()?;
+        for setting in replaced.into_iter().flatten() {
+            match &self.places.survey.opened {
+                Some(opened) if !opened.has(setting) => {}
+                None if *self.warden.can_hold_calls => return Err(Fault::SettingReplaced),
+                _ => return Err(sandbox::replaced(setting).into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn settle_calls(&mut self) -> Result<(), Fault> {
+        let Some(listener) = &mut self.listener else { return Ok(()) };
         listener.settle(|it| openings::answer(it, self.stdout.as_mut(), &mut self.places))?;
         if !listener.has_missed {
-            return Ok(true);
+            return Ok(());
         }
         self.doubt = Some(Doubt::Interrupted);
         self.places.note_interruption()
@@ -469,8 +518,7 @@ impl Watch<'_, '_> {
             }
             return Err(io::Error::new(ErrorKind::OutOfMemory, OUT_OF_MEMORY).into());
         }
-        if self.warden.forks.as_ref().zip(self.forks).is_some_and(|(now, then)| now.count() > then)
-        {
+        if self.forks.is_some_and(|then| self.warden.forks.count() > then) {
             return Err(io::Error::other(OUT_OF_PROCESSES).into());
         }
         Ok(self.places.check(family)?)

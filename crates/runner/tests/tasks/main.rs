@@ -22,6 +22,7 @@ mod sandbox;
 mod shelf;
 mod sizes;
 mod synthetic;
+mod tries;
 mod views;
 mod watching;
 
@@ -96,6 +97,7 @@ fn intercept() -> Option<ExitCode> {
             "layouts" => grants::layouts(&folder).await,
             "secret-setting" => grants::secret_setting().await,
             "gaps" => grants::gaps(&folder).await,
+            "changed-settings" => tries::changed_settings().await,
             "quiet" => reuse::quiet(&folder).await,
             "masked" => views::masked(&folder).await,
             "unwatched" => outputs::unwatched(&rig).await,
@@ -247,6 +249,7 @@ fn main() -> ExitCode {
             inputs_whose_names_collide_stay_apart,
             what_a_reader_writes_beside_its_input_is_thrown_away,
             a_second_try_finds_the_inputs_as_the_first_did,
+            the_files_of_one_folder_come_from_one_reading,
             files_beside_inputs_count_as_scratch_files,
             the_output_has_the_extension_that_the_command_gives_it,
             a_side_file_that_would_be_dropped_fails_the_run,
@@ -332,6 +335,17 @@ fn main() -> ExitCode {
             it_makes_no_progress_while_suspended,
             the_world_spoils_results_and_records_runs,
         ],
+        tries: [
+            every_try_gets_its_inputs_afresh,
+            no_run_is_sure_whose_inputs_on_the_disk_have_changed,
+            many_small_inputs_lie_on_the_disk_and_list_sorted,
+            programs_give_what_they_do_by_hand_with_a_shutdown_at_each_checkpoint,
+            a_survey_goes_on_after_a_shutdown_and_never_counts,
+            a_changed_setting_matters_only_to_a_task_that_opens_it,
+            java_and_node_are_never_cut_by_the_bounds_of_their_heaps,
+            paths_outlast_the_first_thread,
+            a_bundle_is_a_plain_folder_whose_numbers_fit_32_bits,
+        ],
         watching: [
             a_signal_that_a_step_ignores_cuts_none_of_its_calls,
             no_try_that_an_outsider_has_signalled_is_sure,
@@ -353,5 +367,11 @@ fn main() -> ExitCode {
             a_32_bit_program_runs_under_the_same_rules,
         ],
     };
-    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+    // CI runs those too, but a developer may lack their runtimes.
+    let marked = |trial: Trial| {
+        let needs_more = trial.name().contains("java_and_node");
+        trial.with_ignored_flag(needs_more)
+    };
+    libtest_mimic::run(&Arguments::from_args(), trials.into_iter().map(marked).collect())
+        .exit_code()
 }

@@ -1,8 +1,13 @@
 //! Programs that go by the names of files.
 
+use std::future::pending;
+use std::io::Cursor;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
 use corvid_protocol::fleet::{Kind, Limits};
 use corvid_protocol::io::Job;
-use corvid_runner::{Bundle, Installed};
+use corvid_runner::{Bundle, Input, Installed};
 
 use crate::job::job;
 use crate::rig::{Rig, bash, bytes, every_layout, fails, kind, sh, text};
@@ -30,17 +35,19 @@ fn of_folders(inputs: &[(&str, &[u8])], folders: &[(usize, &str)]) -> Job {
 pub async fn an_input_has_its_own_name_beside_its_companions() {
     let (long, large) = ("é".repeat(125), vec![0; 17 << 20]);
     for rig in every_layout() {
-        for (stem, tag, pixels) in [
-            ("raw/1/a", "", &b"pixels"[..]),
-            ("raw/1/a", "@5c1f09ab", &large),
-            ("-r f/it's $a *@2x", "", b""),
-            (&long, "", b""),
+        for (stem, pixels) in [
+            ("raw/1/a", &b"pixels"[..]),
+            ("raw/1/a@20270110", &large),
+            ("-r f/it's $a *@2x", b""),
+            (&long, b""),
         ] {
-            let (image, world) = (format!("{stem}.png{tag}"), format!("{stem}.pgw"));
+            let (image, world) = (format!("{stem}.png"), format!("{stem}.pgw"));
             let inputs = [(&*image, pixels), (&world, b"placed")];
             let printed = text(rig.run(&with_companion(), &inputs).await);
             assert_eq!(printed, format!("0/{stem}.png\n0/{stem}.pgw\nplaced"));
         }
+        let dated = rig.run(&kind(&["basename", "{inputs}"]), &[("wind@20270110", b"")]).await;
+        assert_eq!(text(dated), "wind@20270110\n");
         let site = site(&rig).await;
         let inputs = [("site", &site[..]); 2];
         let job = of_folders(&inputs, &[(0, "d/a.png"), (1, "d/a.pgw")]);
@@ -96,11 +103,28 @@ pub async fn a_second_try_finds_the_inputs_as_the_first_did() {
     let locks = format!("set -e; stat -c %Y ${{1%/*}} > $0; mkdir $1.lock; {outgrows}");
     assert_eq!(text(rig.run(&sh(&locks), &[("a", b"1")]).await), "946684800\n");
     for change in ["echo 2 >> $1", "rm $1", "printf 2 > a; touch -r $1 a; cp -p a $1"] {
-        let program = sh(&format!("{change}; {outgrows}; touch $0"));
-        fails(rig.run(&program, &[("a", b"1")]).await, "has changed its inputs");
-        let prints =
-            kind(&["sh", "-c", &format!("{change}; echo >> /dev/stdout"), "sh", "{inputs}"]);
-        fails(Rig::new().run(&prints, &[("a", b"1")]).await, "has changed its inputs");
+        let program = sh(&format!("cat $1 > $0; {change}; {outgrows}"));
+        assert_eq!(text(rig.run(&program, &[("a", b"1")]).await), "1");
+    }
+}
+
+pub async fn the_files_of_one_folder_come_from_one_reading() {
+    for rig in every_layout() {
+        let (site, readings) = (site(&rig).await, Arc::new(AtomicUsize::new(0)));
+        let inputs = [("site", &site[..]); 2];
+        let open = |_| {
+            let (site, readings) = (site.clone(), readings.clone());
+            Input::reader(move || {
+                readings.fetch_add(1, SeqCst);
+                Ok(Cursor::new(site.clone()))
+            })
+        };
+        let cat = kind(&["cat", "{inputs}"]);
+        let job = of_folders(&inputs, &[(0, "d/a.png"), (1, "d/a.pgw")]);
+        let printed = rig.runner.run(&job, &cat, inputs.map(open).into(), pending()).await;
+        assert_eq!((&*text(printed), readings.load(SeqCst)), ("pixels\ninner\n", 1));
+        let job = of_folders(&inputs, &[(0, "d/a.png"), (1, "d/b")]);
+        fails(rig.run_job(&job, &cat, &inputs).await, "holds no file \"d/b\"");
     }
 }
 
@@ -147,7 +171,7 @@ pub async fn a_side_file_that_would_be_dropped_fails_the_run() {
 
 pub async fn a_bundle_has_one_path_wherever_it_lies() {
     for rig in every_layout() {
-        let folder = rig.path("bundle");
+        let folder = rig.path("0a1b");
         let path = folder.to_str().unwrap();
         std::fs::create_dir(&folder).unwrap();
         // A file that this process wrote could still be open in another thread's child.
@@ -158,7 +182,10 @@ pub async fn a_bundle_has_one_path_wherever_it_lies() {
         program.readable.push(folder.clone());
         let installed = Installed { kind: &program, bundle: Some(Bundle { folder, state: 0 }) };
         let job = job("task", &[]);
-        let printed = rig.runner.run(&job, installed, Vec::new(), std::future::pending()).await;
-        assert_eq!(text(printed), "@/p --in=@/a @/lib\n".replace('@', "/proc/self/fd/997/bundle"));
+        let printed = rig.runner.run(&job, installed, Vec::new(), pending()).await;
+        assert_eq!(
+            text(printed),
+            "@/p --in=@/a @/lib\n".replace('@', "/proc/thread-self/fd/997/bundle/0a1b")
+        );
     }
 }

@@ -38,7 +38,8 @@ impl Task {
     /// The output, and whether the map was asked of the store.
     async fn run(&self, rig: &Rig, script: &str) -> (String, bool) {
         let was_read = Arc::new(AtomicBool::new(false));
-        let map = Input::Reader(Box::new(Noted(Cursor::new(self.1.clone()), was_read.clone())));
+        let (bytes, noted) = (self.1.clone(), was_read.clone());
+        let map = Input::reader(move || Ok(Noted(Cursor::new(bytes.clone()), noted.clone())));
         let inputs = vec![map, Input::Bytes(b"frame".into())];
         (text(rig.runner.run(&self.0, &sh(script), inputs, pending()).await), was_read.load(SeqCst))
     }

@@ -111,8 +111,7 @@ impl<'a> Bench<'a> {
         devices: &[Device],
         inquires: bool,
     ) -> anyhow::Result<Stored> {
-        let open = |(_, path): &Stored| Ok(Input::Reader(Box::new(File::open(path)?)));
-        let readers = inputs.values().map(open).collect::<io::Result<_>>()?;
+        let readers = inputs.values().map(|(_, path)| Input::file(path.clone())).collect();
         let settings =
             Settings { inquires, devices: devices.to_vec(), ..Settings::new(self.new_path()) };
         let (runner, path) = (Runner::new(settings.for_slots(1))?, self.new_path());
