@@ -64,7 +64,7 @@ type Stamp = (u64, u32, Option<(u64, [i64; 3])>);
 
 fn stamp(it: &fs::Metadata) -> Stamp {
     let times = [it.ctime(), it.ctime_nsec(), it.mtime()];
-    (it.ino(), it.mode(), (!it.is_dir()).then(|| (it.len(), times)))
+    (it.ino(), it.mode(), (!it.is_dir()).then_some((it.len(), times)))
 }
 
 impl Inputs {
