@@ -1,5 +1,8 @@
 //! A real lander that cannot sync datasets' bytes still trades tokens, and vouches for no bytes.
 
+#[path = "stuck_sync/large_items.rs"]
+mod large_items;
+
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;

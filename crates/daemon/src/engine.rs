@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use corvid_core::Node;
 use corvid_core::ids::{NodeId, PackId};
+use corvid_core::io::mail::MailEffect;
 use corvid_core::io::{Effect, Event};
 use corvid_core::time::Millis;
+use tokio::runtime::Runtime;
 
 use crate::event_log;
 use crate::handle::{Answer, Handle, Input, Query};
@@ -18,6 +20,7 @@ use crate::mail::Office;
 use crate::rot::{Doubts, Ruling};
 use crate::session::Link;
 use crate::shortage::ShortageLog;
+use crate::transfer::{Arrival, Arrivals};
 
 /// Timeouts do not count while the machine sleeps and the local clock does, so no wait is long.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -39,6 +42,7 @@ pub struct Engine {
     wake_at: Millis,
     shortage_log: ShortageLog,
     doubts: Doubts,
+    arrivals: Arrivals,
 }
 
 impl Engine {
@@ -48,8 +52,10 @@ impl Engine {
         jobs: Jobs,
         holding: Arc<Holding>,
         office: Arc<Office>,
+        runtime: &Runtime,
     ) -> Self {
-        let (links, answers, checkpoints, queries, shortage_log, doubts) = Default::default();
+        let (links, answers, checkpoints, queries, shortage_log, arrivals) = Default::default();
+        let doubts = Doubts::new(handle.clone(), runtime.handle().clone());
         Self {
             node,
             handle,
@@ -63,6 +69,7 @@ impl Engine {
             wake_at: 0,
             shortage_log,
             doubts,
+            arrivals,
         }
     }
 
@@ -101,7 +108,27 @@ impl Engine {
         match input {
             Input::Event(event) => self.event(event),
             Input::Received(event, _place) => self.event(event),
-            Input::Rotten(pack) => self.rotten(pack),
+            Input::Rotten(pack) => {
+                self.step();
+                let ruling = self.doubts.judge(pack, &mut self.node);
+                self.carry_out_ruling(pack, ruling);
+            }
+            Input::Examined(inquest) => {
+                self.step();
+                let (pack, ruling) = (inquest.pack, self.doubts.resume(inquest, &mut self.node));
+                self.carry_out_ruling(pack, ruling);
+            }
+            Input::AwaitRuling(pack, reply) => self.doubts.answer_once_ruled(pack, reply),
+            Input::Arrival(Arrival::Checking(peer, pack)) => self.arrivals.begin(peer, pack),
+            Input::Arrival(Arrival::Checked(peer, pack, incoming)) => {
+                if !self.arrivals.is_awaited_throughout(pack) {
+                    // The store must know if the node has dropped the pack meanwhile.
+                    self.step();
+                }
+                if let Some(event) = self.arrivals.end(&self.handle, peer, pack, incoming) {
+                    self.event(event);
+                }
+            }
             Input::LinkUp(peer, link) => {
                 self.links.insert(peer, link);
                 self.link_changed(event_log::Event::LinkUp(peer));
@@ -113,6 +140,7 @@ impl Engine {
                 self.event(Event::LinkDown(peer));
                 // Whatever the node still had for that session must not find the next one.
                 self.step();
+                self.arrivals.link_down(peer);
             }
             Input::Change(change) => {
                 self.answers.push(change(&mut self.node, self.handle.now()));
@@ -150,12 +178,7 @@ impl Engine {
         self.node.handle(self.handle.now(), event);
     }
 
-    /// The engine waits for the disk meanwhile, since an open pack must not take more items
-    /// between its reading and its deletion.
-    fn rotten(&mut self, pack: PackId) {
-        self.step();
-        let Ruling { saved, delete } =
-            self.doubts.judge(pack, &mut self.node, self.handle.store(), self.handle.now());
+    fn carry_out_ruling(&mut self, pack: PackId, Ruling { saved, delete }: Ruling) {
         for (index, bytes) in saved {
             self.event(Event::Salvaged { pack, index, bytes });
         }
@@ -225,7 +248,9 @@ impl Engine {
             }
             Effect::Run(job) => return Held::Answer(self.jobs.prepare(job)),
             Effect::Fetch(peer, manifest, rank) => {
-                if let Some(link) = self.links.get(&peer) {
+                if let Some(link) = self.links.get(&peer)
+                    && !self.arrivals.join(peer, manifest.id)
+                {
                     link.fetcher.fetch(self.handle.store().receive(manifest), rank);
                 }
             }
@@ -234,7 +259,12 @@ impl Engine {
                     link.fetcher.stop(pack);
                 }
             }
-            Effect::Mail(effect) => return self.office.carry_out(effect),
+            Effect::Mail(effect) => {
+                if let MailEffect::Assemble(manifest) = &effect {
+                    self.arrivals.supersede(manifest.id);
+                }
+                return self.office.carry_out(effect);
+            }
             Effect::Rate(question) => self.jobs.rate(*question),
             Effect::Check(pack) => self.jobs.check(pack),
             Effect::Stop(job) => self.jobs.stop(job),

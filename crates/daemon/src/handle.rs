@@ -23,7 +23,8 @@ use crate::lull::Lull;
 use crate::session::Link;
 use crate::settings::Settings;
 use crate::syncing::Syncing;
-use crate::{mail, programs, simulated};
+use crate::transfer::Arrival;
+use crate::{mail, programs, rot, simulated};
 
 /// Up to this many bytes are read or written on the runtime's own thread. That takes microseconds,
 /// which is less than a trip to another thread.
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub inputs: mpsc::Sender<Input>,
     pub places: Places,
     pub syncing: Syncing,
+    pub unchecked: rot::Unchecked,
     pub lull: Lull,
     pub kept_inputs: KeptInputs,
     pub notices: broadcast::Sender<Arc<[Notice]>>,
@@ -87,6 +89,11 @@ pub(crate) enum Input {
     Received(Event, OwnedSemaphorePermit),
     /// A reader found this pack's bytes missing or wrong.
     Rotten(PackId),
+    /// A pass over such a pack is over.
+    Examined(Box<rot::Inquest>),
+    /// Is answered once no such pass over the pack is under way.
+    AwaitRuling(PackId, oneshot::Sender<()>),
+    Arrival(Arrival),
     LinkUp(NodeId, Link),
     LinkDown(NodeId),
     Change(Change),
@@ -165,6 +172,9 @@ impl Handle {
         while let Some(part) = body.next().await {
             let part = part.map_err(StageError::Source)?;
             total += part.len() as u64;
+            if stager.is_sync_due() {
+                stager = self.stager_synced(stager).await?;
+            }
             let outcome;
             ((stager, _), outcome) = self
                 .write_in_cleared_room(

@@ -10,8 +10,9 @@ use corvid_core::pack::Extent;
 use corvid_core::time::Millis;
 use corvid_store::{StagedBytes, Store};
 use futures_util::TryStreamExt;
+use tokio::sync::oneshot;
 
-use crate::handle::{Handle, Stopped, on_disk};
+use crate::handle::{Handle, Input, Stopped, on_disk};
 
 /// A [`Command::Put`] whose bytes are freed if it never reaches the node.
 pub struct Put {
@@ -108,6 +109,13 @@ impl Handle {
 
     async fn is_sound(&self, extent: Extent) -> bool {
         let Ok(chunks) = self.read(extent) else { return false };
-        chunks.try_for_each(|_| std::future::ready(Ok(()))).await.is_ok()
+        let is_sound = chunks.try_for_each(|_| std::future::ready(Ok(()))).await.is_ok();
+        if !is_sound {
+            // The put would be refused if the pack went while it was being mended.
+            let (reply, ruled) = oneshot::channel();
+            self.send(Input::AwaitRuling(extent.pack, reply));
+            ruled.await.ok();
+        }
+        is_sound
     }
 }

@@ -100,6 +100,7 @@ impl Hall {
             inputs: sender,
             places: Default::default(),
             syncing: Default::default(),
+            unchecked: Default::default(),
             lull: Default::default(),
             kept_inputs: Default::default(),
             notices: tokio::sync::broadcast::Sender::new(1),

@@ -87,7 +87,7 @@ pub fn run(
     let mut serving = serve(&runtime, api, &handle)?;
     let holding = Arc::new(Holding::new(handle.clone()));
     let jobs = Jobs::new(handle.clone(), runner, runtime.handle().clone());
-    let engine = Engine::new(node, handle.clone(), jobs, holding.clone(), office);
+    let engine = Engine::new(node, handle.clone(), jobs, holding.clone(), office, &runtime);
     let writer = Writer::new(committer, handle.clone(), holding);
 
     // The writer ends on a failed commit, or after the engine, so its end stands for both.
@@ -234,6 +234,7 @@ fn share(
         inputs,
         places: Places::default(),
         syncing: Syncing::default(),
+        unchecked: Default::default(),
         lull: Default::default(),
         kept_inputs: Default::default(),
         notices: broadcast::Sender::new(NOTICE_BACKLOG),

@@ -1,12 +1,12 @@
 //! Makes payload durable before the node hears of it, so that no commit has to wait for it.
 //!
 //! Whoever brings the bytes waits here: a put, a transfer or a job. That is also what holds bulk
-//! intake back when the disk is slow.
+//! intake back when the disk is slow. Any other pass over a large item takes its turns here too.
 
 use std::time::{Duration, Instant};
 
 use corvid_core::io::{Event, Job};
-use corvid_store::{Error, Result, Written};
+use corvid_store::{Error, Incoming, Result, STEP_BYTES, Stager, Written};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -15,8 +15,10 @@ use crate::writer::HOUSEKEEPING_GAP;
 
 /// Two, so that one large item can sync while the last one's name does.
 const LARGE_SYNCS: usize = 2;
+/// Passes over large items take turns, a step each. Two, so that one can wait for a bad sector.
+const PASSES: usize = 2;
 /// The most threads that this module keeps busy: those, one for small items and one that frees room.
-pub const THREADS: usize = LARGE_SYNCS + 2;
+pub const THREADS: usize = LARGE_SYNCS + PASSES + 2;
 /// With so many outputs waiting for the disk, jobs that end keep their slots.
 const WAITING_OUTPUTS: usize = 64;
 /// How long the output of a brief job in a queue waits for others to share its sync, in mission time.
@@ -29,6 +31,7 @@ pub struct Syncing {
     small: Mutex<SmallQueue>,
     small_is_due: Condvar,
     large: Semaphore,
+    passes: Semaphore,
     outputs: Semaphore,
     /// When the commit that is under way began.
     commit: watch::Sender<Option<Instant>>,
@@ -49,10 +52,10 @@ struct SmallQueue {
 
 impl Default for Syncing {
     fn default() -> Self {
-        let [large, outputs] = [LARGE_SYNCS, WAITING_OUTPUTS].map(Semaphore::new);
+        let [large, passes, outputs] = [LARGE_SYNCS, PASSES, WAITING_OUTPUTS].map(Semaphore::new);
         let commit = watch::Sender::new(None);
         let (small, small_is_due) = Default::default();
-        Self { small, small_is_due, large, outputs, commit }
+        Self { small, small_is_due, large, passes, outputs, commit }
     }
 }
 
@@ -72,6 +75,41 @@ impl Syncing {
 }
 
 impl Handle {
+    /// Repeats `step`, which moves up to [`STEP_BYTES`], until it says that the pass is over.
+    /// Commits and other passes get the disk between two steps.
+    pub(crate) async fn in_steps<S: Send + 'static>(
+        &self,
+        mut pass: S,
+        step: fn(&mut S) -> bool,
+    ) -> S {
+        loop {
+            let _turn = self.0.syncing.passes.acquire().await.expect("it is never closed");
+            self.0.syncing.give_way().await;
+            let is_over;
+            (is_over, pass) = on_disk(u64::MAX, move || (step(&mut pass), pass)).await;
+            if is_over {
+                return pass;
+            }
+        }
+    }
+
+    /// Does all the waiting for [`Incoming::finish`].
+    pub(crate) async fn checked(&self, mut incoming: Incoming) -> Result<Incoming> {
+        self.synced(incoming.written().filter(|_| incoming.remaining() == 0)).await?;
+        let work = incoming.work_to_finish();
+        if work > STEP_BYTES {
+            return Ok(self.in_steps(incoming, Incoming::check_step).await);
+        }
+        Ok(on_disk(work, move || (incoming.check_step(), incoming)).await.1)
+    }
+
+    /// Syncs what has been staged of a large item, in its turn.
+    pub(crate) async fn stager_synced(&self, mut stager: Stager) -> Result<Stager> {
+        let _turn = self.0.syncing.large.acquire().await.expect("it is never closed");
+        self.0.syncing.give_way().await;
+        on_disk(u64::MAX, move || stager.sync().map(|()| stager)).await
+    }
+
     /// The job's slot takes the next one meanwhile, unless many outputs wait already.
     pub(crate) async fn output_synced(
         &self,

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use corvid_core::ids::{NodeId, PackId};
+use corvid_core::ids::NodeId;
 use corvid_core::io::mail::{Letter, MAX_LETTER_BYTES, MailEvent, Piece};
 use corvid_core::time::{MINUTE, Millis};
 use corvid_mail::{Contents, Pass, Sealed, Terms};
-use corvid_store::{Reader, Store};
+use corvid_store::Reader;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 use super::Office;
-use crate::handle::on_disk;
+use crate::handle::{Handle, on_disk};
+use crate::rot::Served;
 
 /// A greeting is repeated this often, until the peer is heard.
 const GREETING_GAP: Millis = 10 * MINUTE;
@@ -64,8 +65,8 @@ pub async fn run(office: &Arc<Office>, passes: &mut mpsc::UnboundedReceiver<Pass
     }
 }
 
-/// A pack that is read up to this offset. Going on from there checks an item that spans letters.
-type Reading = Option<(PackId, u64, Reader)>;
+/// A pack that is read in part. Going on from there checks an item that spans letters.
+type Reading = Option<(Reader, Served)>;
 
 struct Clerk {
     office: Arc<Office>,
@@ -164,7 +165,7 @@ impl Clerk {
         let (office, peer, mut reading) = (self.office.clone(), self.peer, self.reading.take());
         let sealed;
         (sealed, self.reading) = on_disk(letter.payload_bytes(), move || {
-            letter.fill(|piece| read(office.handle.store(), &mut reading, piece));
+            letter.fill(|piece| read(&office.handle, &mut reading, piece));
             let bytes = office.sealer.seal(peer, &Contents::Letter(letter.encode()));
             (bytes.map(|bytes| Sealed { bytes, payload_bytes: letter.payload_bytes() }), reading)
         })
@@ -182,14 +183,14 @@ impl Clerk {
 }
 
 /// `None` if the pack has been evicted since, or has rotted, which the store reports.
-fn read(store: &Store, reading: &mut Reading, piece: Piece) -> Option<Vec<u8>> {
-    let mut reader = match reading.take_if(|it| (it.0, it.1) == (piece.pack, piece.offset)) {
-        Some((.., reader)) => reader,
-        None => store.read_pack(piece.pack, piece.offset).ok()?,
-    };
+fn read(handle: &Handle, reading: &mut Reading, piece: Piece) -> Option<Vec<u8>> {
+    let begun = reading.take_if(|(_, served)| served.place() == (piece.pack, piece.offset));
+    let (mut reader, mut served) =
+        begun.or_else(|| Served::begin(handle, piece.pack, piece.offset))?;
     let bytes = reader.chunk(piece.length as usize).ok()?;
+    served.follow(&reader);
     if reader.remaining() > 0 {
-        *reading = Some((piece.pack, piece.range().end, reader));
+        *reading = Some((reader, served));
     }
     Some(bytes)
 }

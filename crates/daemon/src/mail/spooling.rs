@@ -3,9 +3,8 @@
 use corvid_core::ids::PackId;
 use corvid_core::io::Event;
 use corvid_core::io::mail::{MailEvent, Piece};
-use corvid_core::pack::SharedManifest;
 use corvid_mail::{Spool, Taken, Warning};
-use corvid_store::{Error, Incoming};
+use corvid_store::{Error, Incoming, STEP_BYTES};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -23,11 +22,19 @@ pub enum Job {
 }
 
 pub async fn run(handle: Handle, mut spool: Spool, mut jobs: mpsc::UnboundedReceiver<Job>) {
-    let (mut warning, mut syncing) = (Warning::default(), JoinSet::new());
+    let (mut warning, mut copies) = (Warning::default(), JoinSet::new());
+    // Pieces that are being copied into the store still count as spooled.
+    let mut taken_bytes = 0;
     loop {
-        handle.counters().spool_bytes.set(spool.disk_bytes());
-        while syncing.try_join_next().is_some() {}
-        match jobs.recv().await {
+        handle.counters().spool_bytes.set(spool.disk_bytes() + taken_bytes);
+        let job = tokio::select! {
+            Some(Ok(bytes)) = copies.join_next() => {
+                taken_bytes -= bytes;
+                continue;
+            }
+            job = jobs.recv() => job,
+        };
+        match job {
             Some(Job::Keep(Piece { pack, offset, length }, bytes)) => {
                 handle.clear_inodes(INODES_A_PIECE, Some(pack)).await;
                 let kept;
@@ -38,10 +45,21 @@ pub async fn run(handle: Handle, mut spool: Spool, mut jobs: mpsc::UnboundedRece
                 }
             }
             Some(Job::Assemble(incoming)) => {
-                let (pack, pieces) = (incoming.pack(), spool.take(incoming.pack()));
-                let copied = on_disk(incoming.remaining(), move || copy(pieces, *incoming)).await;
-                // Letters go on arriving while the disk syncs.
-                syncing.spawn(finish(handle.clone(), pack, copied));
+                let (pack, before) = (incoming.pack(), spool.disk_bytes());
+                let (pieces, handle) = (spool.take(pack), handle.clone());
+                let copied = copy_step(pieces, *incoming).await;
+                if copied.as_ref().is_ok_and(|(_, incoming)| incoming.remaining() > 0) {
+                    // Letters go on arriving meanwhile.
+                    let bytes = before - spool.disk_bytes();
+                    taken_bytes += bytes;
+                    copies.spawn(async move {
+                        let copied = copy_rest(&handle, copied).await;
+                        tokio::spawn(finish(handle, pack, copied));
+                        bytes
+                    });
+                } else {
+                    tokio::spawn(finish(handle, pack, copied));
+                }
             }
             Some(Job::Delete(pack)) => {
                 if let Some(pieces) = spool.take(pack) {
@@ -54,17 +72,33 @@ pub async fn run(handle: Handle, mut spool: Spool, mut jobs: mpsc::UnboundedRece
     }
 }
 
+/// The pieces that are left, and the pack that they go into.
+type Copied = Result<(Option<Taken>, Incoming), Error>;
+
 /// A session may have brought the pack's start already.
-fn copy(mut pieces: Option<Taken>, mut incoming: Incoming) -> Result<Incoming, Error> {
-    while incoming.remaining() > 0 {
-        let bytes = pieces.as_mut().and_then(|pieces| pieces.read_from(incoming.offset()));
-        incoming.write(&bytes.ok_or(Error::Incomplete(incoming.pack()))?)?;
-    }
-    Ok(incoming)
+async fn copy_step(mut pieces: Option<Taken>, mut incoming: Incoming) -> Copied {
+    let end = incoming.offset() + incoming.remaining().min(STEP_BYTES);
+    on_disk(incoming.remaining(), move || {
+        while incoming.offset() < end {
+            let bytes = pieces.as_mut().and_then(|pieces| pieces.read_from(incoming.offset()));
+            incoming.write(&bytes.ok_or(Error::Incomplete(incoming.pack()))?)?;
+        }
+        Ok((pieces.filter(|_| incoming.remaining() > 0), incoming))
+    })
+    .await
 }
 
-async fn finish(handle: Handle, pack: PackId, copied: Result<Incoming, Error>) {
-    let stored = async { stored(&handle, copied?).await };
+async fn copy_rest(handle: &Handle, copied: Copied) -> Copied {
+    let (mut pieces, mut incoming) = copied?;
+    while incoming.remaining() > 0 {
+        handle.synced(incoming.written()).await?;
+        (pieces, incoming) = copy_step(pieces, incoming).await?;
+    }
+    Ok((pieces, incoming))
+}
+
+async fn finish(handle: Handle, pack: PackId, copied: Copied) {
+    let stored = async { handle.checked(copied?.1).await?.finish() };
     handle.tell(Event::Mail(match stored.await {
         Ok(manifest) => {
             handle.counters().packs_fetched.add(1);
@@ -76,9 +110,4 @@ async fn finish(handle: Handle, pack: PackId, copied: Result<Incoming, Error>) {
             MailEvent::NotAssembled(pack)
         }
     }));
-}
-
-async fn stored(handle: &Handle, incoming: Incoming) -> Result<SharedManifest, Error> {
-    handle.synced(incoming.written()).await?;
-    on_disk(incoming.work_to_finish(), move || incoming.finish()).await
 }

@@ -9,10 +9,10 @@ use corvid_link::Outbox;
 use corvid_store::{Error, Incoming};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinHandle;
 
 use super::frame::{Chunk, Control, Request};
-use super::{CHECKPOINT_BYTES, send};
+use super::{CHECKPOINT_BYTES, arrivals, send};
 use crate::handle::{Handle, on_disk};
 
 /// Chunks that may wait for the disk while the next is decrypted.
@@ -36,15 +36,13 @@ pub async fn run(
     channel: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     let (sink, arrived) = mpsc::channel(CHUNKS_AHEAD);
-    let mut checks = JoinSet::new();
     let storing = async {
-        let stored = store(handle, peer, outbox, wishes, arrived, &mut checks).await;
+        let stored = store(handle, peer, outbox, wishes, arrived).await;
         // Ends the reading too, if it was the storing that failed.
         outbox.close();
         stored
     };
     let (read, stored) = tokio::join!(read(handle, outbox, chunks, channel, sink), storing);
-    checks.join_all().await;
     stored.and(read)
 }
 
@@ -79,7 +77,6 @@ async fn store(
     outbox: &Outbox,
     mut wishes: mpsc::UnboundedReceiver<Wish>,
     mut arrived: mpsc::Receiver<(Chunk, Vec<u8>)>,
-    checks: &mut JoinSet<()>,
 ) -> io::Result<()> {
     let mut open: HashMap<u64, Download<'_>> = HashMap::new();
     let mut requests = 0;
@@ -123,41 +120,8 @@ async fn store(
                 }
             }
         };
-        // A resumed pack is read back from the disk, and the link need not idle meanwhile.
-        while checks.try_join_next().is_some() {}
-        checks.spawn(finish(handle.clone(), peer, pack, outcome));
+        arrivals::check(handle, peer, pack, outcome);
     }
-}
-
-async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Incoming, Error>) {
-    let finished = async {
-        let incoming = incoming?;
-        // First, so that the node hears of the pack right after it is found to be still wanted.
-        handle.synced(incoming.written().filter(|_| incoming.remaining() == 0)).await?;
-        on_disk(incoming.work_to_finish(), move || incoming.finish()).await
-    };
-    let error = match finished.await {
-        Ok(manifest) => {
-            handle.counters().packs_fetched.add(1);
-            return handle.tell(Event::Fetched(peer, manifest));
-        }
-        Err(error) => error,
-    };
-    if matches!(error, Error::Full(_)) {
-        // The store takes no byte of a pack until there is room for all that remain.
-        handle.tell(Event::Arriving(pack, 0));
-        handle.clear_inodes(1, Some(pack)).await;
-    }
-    let name = handle.fleet().node(peer).name.clone();
-    match error {
-        // Evictions race with requests, and the writer reports a full disk once.
-        Error::Incomplete(_) | Error::NotStored(_) | Error::Full(_) => {
-            tracing::debug!(peer = name, %error, "a fetch failed");
-        }
-        _ => tracing::warn!(peer = name, %error, "a fetch failed"),
-    }
-    handle.counters().fetches_failed.add(1);
-    handle.tell(Event::FetchFailed(peer, pack));
 }
 
 struct Download<'a> {

@@ -5,6 +5,7 @@
 //! many bytes on the payload channel. So the payload channel carries dataset bytes only, a more urgent
 //! pack can overtake between two chunks, and a sender that finds rot halfway can end a pack early.
 
+mod arrivals;
 mod credit;
 mod download;
 mod frame;
@@ -16,6 +17,7 @@ use corvid_store::Incoming;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 
+pub use self::arrivals::{Arrival, Arrivals};
 pub use self::credit::Credit;
 use self::download::Wish;
 pub use self::frame::Frame;
@@ -70,7 +72,7 @@ fn send(outbox: &Outbox, control: Control) {
     outbox.send(Frame::Transfer(control).encode());
 }
 
-/// The future runs both directions. When it is done, all that arrived is with the store.
+/// The future runs both directions. When it is done, all that arrived is with the store or [being checked](Arrivals).
 pub fn open(
     handle: &Handle,
     peer: NodeId,

@@ -13,6 +13,7 @@ use super::credit::Credit;
 use super::frame::{Chunk, Control, Request};
 use super::{MAX_QUEUED, send};
 use crate::handle::{Handle, next_chunk_in};
+use crate::rot::Served;
 
 /// What the receiver says to the sender.
 pub enum Demand {
@@ -24,7 +25,7 @@ pub enum Demand {
 /// A request that has bytes left to send.
 enum Open {
     Unread(Request),
-    Reading(Box<Reader>),
+    Reading(Box<(Reader, Served)>),
 }
 
 /// The open requests, by rank and then by number.
@@ -99,14 +100,17 @@ async fn read(
     open: Open,
     limit: usize,
     buffer: Vec<u8>,
-) -> (Option<Reader>, Vec<u8>) {
-    let reader = match open {
-        Open::Unread(Request { pack, from, .. }) => handle.store().read_pack(pack, from).ok(),
-        Open::Reading(reader) => Some(*reader),
+) -> (Option<(Reader, Served)>, Vec<u8>) {
+    let reading = match open {
+        Open::Unread(Request { pack, from, .. }) => Served::begin(handle, pack, from),
+        Open::Reading(reading) => Some(*reading),
     };
-    let Some(reader) = reader else { return (None, Vec::new()) };
+    let Some((reader, mut served)) = reading else { return (None, Vec::new()) };
     match next_chunk_in(buffer, reader, limit).await {
-        Ok((reader, bytes)) => ((reader.remaining() > 0).then_some(reader), bytes),
+        Ok((reader, bytes)) => {
+            served.follow(&reader);
+            ((reader.remaining() > 0).then_some((reader, served)), bytes)
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot serve a pack");
             (None, Vec::new())
