@@ -82,7 +82,11 @@ impl Mission {
 
     /// Plans on Earth for a frame that the rover takes, and that needs several letters.
     fn plan(&self, name: &str) -> Vec<u8> {
-        let mut frame = vec![0; 2_500_000];
+        self.plan_with_frame_of(2_500_000, name)
+    }
+
+    fn plan_with_frame_of(&self, bytes: usize, name: &str) -> Vec<u8> {
+        let mut frame = vec![0; bytes];
         SmallRng::seed_from_u64(name.len() as u64).fill(&mut frame[..]);
         self.0.write(name, &frame);
         self.until("rover", &format!("put raw/{name} {name}"), |_| true);
@@ -178,6 +182,17 @@ fn a_plan_finishes_through_a_folder_that_is_copied_carelessly() {
         .until("earth", "nodes", |ran| ran.mentions("letters refused here: "))
         .says("letters with lander (folder, open): ")
         .says("earth, which has only letters, and news that is at least ");
+    let spool = mission.dir("earth").join("data/spool");
+    mission.until("earth", "status", |_| fs::read_dir(&spool).unwrap().next().is_none());
+}
+
+#[test]
+fn a_frame_that_is_stored_in_several_steps_comes_by_letter() {
+    let mission = Mission::new();
+    mission.land_all(&folders("lander"), &folders("earth"));
+    let _courier = mission.courier(carefully);
+    let frame = mission.plan_with_frame_of(3 * corvid_store::STEP_BYTES as usize + 1, "crater");
+    mission.finish("crater", &frame);
     let spool = mission.dir("earth").join("data/spool");
     mission.until("earth", "status", |_| fs::read_dir(&spool).unwrap().next().is_none());
 }

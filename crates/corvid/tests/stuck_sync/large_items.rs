@@ -163,6 +163,8 @@ async fn a_node_finds_rot_in_an_item_that_it_never_sends_whole() {
     // Its writes are still stuck, so it can take the rest but never the whole.
     lander.start().await.unwrap();
     until_it_logs(rover, "deleting a pack").await;
+    let metrics = rover.client().await.unwrap().metrics().await.unwrap();
+    assert!(metrics.contains("\ncorvid_scrubbed_bytes_total 0\n"), "only the scrub found it");
 }
 
 #[tokio::test(flavor = "multi_thread")]
