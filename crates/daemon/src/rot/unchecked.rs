@@ -124,7 +124,7 @@ mod tests {
         for parts in [2, 10, 100] {
             let len = 1000 / parts;
             // Some bytes are in flight at each cut, and are sent again.
-            let stretch = |part| part * len..((part + 1) * len + len / 2).min(1000);
+            let stretch = |part: u64| part * len..((part + 1) * len + len / 2).min(1000);
             assert_eq!(checks((0..parts - 1).map(stretch)), 0);
             assert_eq!(checks((0..parts).map(stretch)), 1);
         }
