@@ -1,6 +1,7 @@
 //! Names: which bytes each stands for, which will never exist, and which are asked for.
 
 mod copying;
+mod dating;
 mod entering;
 mod lookup;
 mod lost;
@@ -19,6 +20,7 @@ mod wants;
 use std::collections::BTreeSet;
 
 use self::copying::Copying;
+pub use self::dating::{Age, Unvouched};
 pub use self::lookup::{Lookup, Unreadable, maker};
 use self::lost::Searches;
 use self::rolls::Rolls;

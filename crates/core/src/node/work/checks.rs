@@ -4,7 +4,6 @@
 //! inputs, and throws the output away. It does so for a share of all results, for more while a
 //! difference is unexplained, and for all that a faulty node has left in [doubt](doubts).
 
-mod dating;
 mod doubts;
 mod judging;
 mod overdue;
@@ -21,6 +20,7 @@ use crate::ledger::checks::{Card, Outcome, SavedChecks, Variation, Wanted, kind_
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, next_revision};
 use crate::ledger::{Shard, ShardKey};
+use crate::pack::Stamp;
 use crate::plan::Block;
 use crate::record::Record;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
@@ -160,6 +160,15 @@ impl WorkMut<'_> {
         let card = if node == self.cx.me { own } else { &self.cx.ledger.card(node)?.value };
         let pardons = self.cx.ledger.trust(node).verdict.pardons;
         ((card.release, card.pardons) == (own.release, pardons)).then_some(card.began)
+    }
+
+    /// The time for a new result, which a slow clock must not put before a fault.
+    pub(super) fn stamp_of_result(&self) -> Option<Stamp> {
+        let cx = &*self.cx;
+        let is_slow = cx.doubts_clock() && cx.mission_time() < cx.time_by_disk();
+        let stamp = cx.wall.stamp(cx.now).filter(|_| !is_slow)?;
+        let since = cx.ledger.fault(cx.me).map_or(0, |it| it.since.next_multiple_of(SECOND));
+        Stamp::at(stamp.time().max(since))
     }
 
     /// Call once the ledger is loaded.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::dating::{Age, Unvouched};
 use super::picking::HELPING_PATIENCE;
 use super::{Check, Checks, Purpose};
 use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::posts::{Post, Print};
 use crate::ledger::runs::digest_of;
+use crate::node::names::{Age, Unvouched};
 use crate::node::work::WorkMut;
 use crate::time::{MINUTE, Millis, SECOND};
 

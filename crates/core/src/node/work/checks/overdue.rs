@@ -3,10 +3,10 @@
 //! A flag cannot be taken back, and a node that is cut off does not hear that a result was borne out or
 //! dated. So only those flag on their own that the result goes to, and any other first hears from all.
 
-use super::dating::{Age, Unvouched};
 use super::doubts::{Doubt, ROUND};
 use crate::fleet::Role;
 use crate::ids::{NodeId, TaskId};
+use crate::node::names::{Age, Unvouched};
 use crate::node::work::WorkMut;
 use crate::time::{HOUR, Millis};
 

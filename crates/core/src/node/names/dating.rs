@@ -1,14 +1,13 @@
 //! Whether a result is in doubt. Counts, lists, checks and flags all go by this one answer.
 
-use super::WorkMut;
+use super::Lookup;
 use crate::ids::{NameKey, RunId, TaskId};
 use crate::ledger::posts::Post;
 use crate::ledger::task::TaskCell;
 use crate::ledger::timing::Timing;
 use crate::ledger::trust::Fault;
-use crate::node::names::Lookup;
-use crate::pack::{Item, Stamp};
-use crate::time::{Millis, SECOND};
+use crate::pack::Item;
+use crate::time::Millis;
 
 /// A result that only faulty nodes have given.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +35,7 @@ impl<'a> Lookup<'a> {
         self.unvouched(task).filter(|it| it.age != Age::Older)
     }
 
-    pub(super) fn unvouched(self, task: TaskId) -> Option<Unvouched> {
+    pub fn unvouched(self, task: TaskId) -> Option<Unvouched> {
         let (ledger, cell) = (&self.cx.ledger, self.cx.ledger.task(task)?);
         let runs = cell.unvouched_runs(|node| ledger.fault(node).is_some());
         let dated = runs.into_iter().filter_map(|run| self.date(task, cell, run));
@@ -78,18 +77,7 @@ impl<'a> Lookup<'a> {
 }
 
 impl Unvouched {
-    pub(super) fn post(self) -> Option<Post> {
+    pub fn post(self) -> Option<Post> {
         Some(Post::Made(self.run, self.untold?))
-    }
-}
-
-impl WorkMut<'_> {
-    /// The time for a new result, which a slow clock must not put before a fault.
-    pub(in crate::node::work) fn stamp_of_result(&self) -> Option<Stamp> {
-        let cx = &*self.cx;
-        let is_slow = cx.doubts_clock() && cx.mission_time() < cx.time_by_disk();
-        let stamp = cx.wall.stamp(cx.now).filter(|_| !is_slow)?;
-        let since = cx.ledger.fault(cx.me).map_or(0, |it| it.since.next_multiple_of(SECOND));
-        Stamp::at(stamp.time().max(since))
     }
 }
