@@ -455,8 +455,7 @@ fn fourth_copies_make_way_for_third_ones() -> Outcome {
 
 /// As in seed 3035060313. The relay then meets only a rover, which meets a lander.
 #[test]
-#[should_panic(expected = "no lander gets it")]
-fn known_issue_what_an_archive_and_a_relay_keep_comes_to_rest() {
+fn what_an_archive_and_a_relay_keep_comes_to_rest() {
     let script = landers(2).nodes("archive", 1, "storage = '1 PB'");
     let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
     let [rover, relay] = world.ids(["rover-1", "relay-1"]);
@@ -560,8 +559,7 @@ fn a_third_copy_is_copied_once_both_keepers_are_silent() {
 
 /// As in seed 3035060011. The relay was the way to the archive, which has gone dark.
 #[test]
-#[should_panic(expected = "it waits on the relay")]
-fn known_issue_what_a_relay_keeps_for_an_absent_archive_gets_a_third_copy() {
+fn what_a_relay_keeps_for_an_absent_archive_gets_a_third_copy() {
     let script = landers(3).nodes("archive", 1, "storage = '1 PB'");
     let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
     let [relay, archive] = world.ids(["relay-1", "archive-1"]);

@@ -161,15 +161,29 @@ impl StorageMut<'_> {
     }
 
     /// Whether this keeper has to pass the pack to a node that is no outlet, and so wakes no backlog.
-    /// A lander does if it meets none. So does either keeper of what a relay carries to no archive.
+    /// A lander does if it meets none. So does either keeper of what a relay carries to no archive,
+    /// and an archive whose relay has long met no lander.
     pub(super) fn must_move_on(&self, cell: &PackCell) -> bool {
         let (fleet, me) = (&self.cx.fleet, self.cx.me);
         let is_archive = |node| fleet.role(node) == Role::Archive;
-        if !cell.kept_by(me) || is_archive(me) || self.storage.custody.is_drained(fleet, cell) {
+        if !cell.kept_by(me) || self.storage.custody.is_drained(fleet, cell) {
             return false;
+        } else if is_archive(me) {
+            let is_met = |&(node, minutes): &(NodeId, u16)| {
+                fleet.is_station(node)
+                    && !is_archive(node)
+                    && Millis::from(minutes) * MINUTE <= fleet.silence
+            };
+            let relays = cell.keepers().filter(|&it| fleet.is_relay(it));
+            let mut profiles = relays.filter_map(|it| self.cx.ledger.profile(it));
+            return profiles.any(|it| !it.value.neighbours.iter().any(is_met));
         }
-        let is_bound_for_archive =
-            self.storage.custody.highest_role() == Role::Archive && !cell.keepers().any(is_archive);
+        let is_dark = |it| self.cx.suspects.is_silent(it) && self.cx.ledger.profile(it).is_some();
+        let is_bound_for_archive = || {
+            self.storage.custody.highest_role() == Role::Archive
+                && !cell.keepers().any(is_archive)
+                && !fleet.ids().filter(|&it| is_archive(it)).all(is_dark)
+        };
         // The profile remembers the meetings of earlier starts.
         let earlier = self.cx.ledger.profile(me).into_iter().flat_map(|it| &it.value.neighbours);
         let mut met = self.neighbours.contacts.meetings.keys().chain(earlier.map(|(it, _)| it));
@@ -178,7 +192,7 @@ impl StorageMut<'_> {
                 self.cx.ledger.profile(relay).into_iter().flat_map(|it| &it.value.neighbours);
             relay == me || met.any(|&(node, _)| self.is_outlet(node))
         };
-        cell.keepers().any(|it| fleet.is_relay(it) && !(is_bound_for_archive && leads_on(it)))
+        cell.keepers().any(|it| fleet.is_relay(it) && !(is_bound_for_archive() && leads_on(it)))
             || !met.any(|&node| self.is_outlet(node) && !self.cx.is_retired(node))
     }
 
