@@ -63,8 +63,17 @@ fn mend(
     lack: &str,
     lacking: impl Fn(&Simulation) -> Vec<PackId>,
 ) -> Result<(), Failure> {
-    let end = world.now() + patience;
+    let (end, mut misled) = (world.now() + patience, None);
     while let Some(&pack) = lacking(world).first() {
+        // News of a loss is allowed a `silence`.
+        let claimant = calls_all_protected(world).filter(|_| world.audit().holders(pack).len() < 3);
+        let since = misled.filter(|&(known, _)| known == pack).map_or(world.now(), |(_, it)| it);
+        misled = claimant.map(|_| (pack, since));
+        if let Some(node) =
+            claimant.filter(|_| world.now() > since + world.scenario().fleet.silence)
+        {
+            return Err(Failure::Disks(format!("{node:?} says that pack {pack} has a third copy")));
+        }
         if world.now() >= end {
             let holders = world.audit().holders(pack);
             return Err(Failure::Unrepaired(format!(
@@ -74,4 +83,17 @@ fn mend(
         run_safely(world, world.now() + LOOK_EVERY)?;
     }
     Ok(())
+}
+
+/// A lander or archive whose `status` says that all data at rest has a third copy.
+fn calls_all_protected(world: &Simulation) -> Option<NodeId> {
+    let fleet = &world.scenario().fleet;
+    fleet.ids().filter(|&it| fleet.is_station(it)).find(|&it| {
+        world.node(it).map(|node| node.inspect(0)).is_some_and(|node| {
+            let counts = node.bare_data();
+            !counts.is_empty()
+                && counts.iter().all(|it| it.bytes == Some(0))
+                && node.unsettled_packs() == 0
+        })
+    })
 }

@@ -1,6 +1,7 @@
 //! What rests on two landers or archives is also cached on a third, while that costs nothing.
 
 mod ladder;
+mod stories;
 mod words;
 
 use corvid_core::figures::ThirdsHindrance;
