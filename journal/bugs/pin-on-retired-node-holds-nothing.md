@@ -9,3 +9,4 @@ A tester that is a model found it on real nodes of 0.7.0, with [a script](../../
 **Test.** `a_pin_on_a_retired_node_is_refused_since_it_would_hold_nothing` in crates/core/tests/nodes/pins.rs, which failed before.
 
 **What is left.** A node that has not heard of the retirement takes the pin, which then ends as any pin does when its node is retired.
+`retire` does not say how many pins it ends, and released data that only they held then goes. Keeping them as holds would let a lost rover's pins fill the landers for good.

@@ -233,7 +233,7 @@ Silence calls only on a node that keeps the pack anyway (`calls_on`), since a to
 The counts leave out only overdue keepers, as [the promise](../../docs/promises.md#two-losses-at-once) says. `status` then prints "All data at rest has a third copy", and one more loss destroys saved data.
 The node does count the packs as having a keeper that is out of contact. Retiring the lost nodes starts the repair at once.
 
-**Fix, not applied.** [A patch](third-copy-stays-the-only-one.patch) lets silence call on a lander or archive too, if it covers both keepers. The first test below then passes, as do seeds 2035060205 and 2035060510.
+**Fix, [since applied](known-two-lost-landers-pass-for-cut.md).** A patch lets silence call on a lander or archive too, if it covers both keepers. The first test below then passes, as do seeds 2035060205 and 2035060510.
 Of the 826 tests of `sim`, 426 were run with it and pass. The rest were not, nor was 3035060179. A lander that is only cut off would then keep its third copies and copy them to rovers, and that cost was not measured.
 
 The patch does not correct `status` before the `silence` ends. That should list a keeper of which there is no fresh news among those that it does not count.
