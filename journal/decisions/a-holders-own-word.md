@@ -18,5 +18,5 @@
 **Cost.** The errors that are left count too much as lacking. A restart loses no copy, but cannot be told from a wipe or a restore, so the holder's copies count as lacking until it
 meets or writes to a keeper. A full lander that evicts all the time publishes its profile every 20 minutes, and not every three hours.
 
-**Tests.** crates/sim/tests/sim/third_copies/words.rs has the cases, and stories.rs draws cuts, repeats and lost disks. The swarm fails a lander that calls all data protected for a
+**Tests.** crates/sim/tests/sim/third_copies/words.rs has the cases, and stories.rs draws cuts, repeats and lost disks. That fails if no word is ever voided. The swarm fails a lander that calls all data protected for a
 `silence` while a pack lacks a copy.

@@ -13,7 +13,8 @@ crates/core/src/node/storage/ladder.rs lists the rungs, and every request for ro
 | All cache before released data | A lander that is full of released data could carry only one result at a time, as [the sweeps' page](sweeps.md) says. Not built |
 | **All idle cache first, and awaited cache down to a sixteenth** | Chosen. A copy is awaited if a node wants it, it has yet to reach a home, or a client has fetched it and not read it |
 
-DRILLS
+The drills ran with 12 rovers on seeds 101 and 102, once each, before and after. The later build had other changes too. The storm gave the same table:
+two copies of each map were left, and none of 984 frames was refused. The first twelve cells of the cache drill were compared, and moved by under one point, either way.
 
 ## Repeats
 
