@@ -16,6 +16,10 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **[A small bias toward blaming](unsure-checks-blame-a-sound-node.md) remains** where only some of a node's runs are unsure. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
+- **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [a file that a script names](vouch-misses-path-inside-word.md), [a spoilt checkpoint](checkpoint-keeps-rot.md),
+  [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [rot in the index of names](rot-in-the-books-index.md), [a twin's bytes in the console](logs-hide-failed-twin.md),
+  [Unicode forms](get-force-merges-names-by-case.md), [a 65th input that loses](released-run-on-losing-input-blocks-task.md), [five differing runs](seeds-that-stall.md), [modes without namespaces](k23-tasks-change-modes.md),
+  [a mount that hangs late](hung-program-mount-stops-node.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
 
 These are costs and gaps in the checks:
 
