@@ -25,7 +25,9 @@ consignment carries a pack's cell, so they must arrive in order. With the queue 
 still does. And past 64 MB the receiver drops the manifests that have come least far, and not the idlest, so senders that take turns cannot undo each other for good.
 `the_result_of_a_very_wide_task_crosses_in_short_contacts` and `a_result_crosses_in_contacts_that_are_too_short_for_its_manifest` failed before. It costs up to 64 MB of memory, and a message of wire version 7.
 
-**What is left.** The pieces are only in memory, so a receiver that restarts between every two contacts begins again. `so_it_does_if_its_receiver_restarts_after_each` in crates/sim/tests/sim/relays/wide.rs is expected to fail.
+**Third fix.** The pieces were only in memory, so a receiver that restarted between every two contacts began again. Each is now a record, of disk format 1.9, until the manifest is stored or the piece is dropped.
+A piece is in the wire's encoding, so it names that version and a later release drops it. `so_it_does_if_its_receiver_restarts_after_each` in crates/sim/tests/sim/relays/wide.rs was expected to fail before.
+A long manifest is now written twice, and its pieces can take up to 64 MB of the database. No message waits for their commit, so a power cut loses the last second's.
 
 **Tests.** crates/core/tests/nodes/manifests.rs.
 

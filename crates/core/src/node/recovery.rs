@@ -24,6 +24,7 @@ impl Node {
         let (mut taken_over, mut waits) = (Vec::new(), Default::default());
         let (mut old_names, mut starts, mut finished) = (Vec::new(), None, None);
         let mut bare = None;
+        let mut pieces = Vec::new();
         for record in records {
             match record {
                 Record::OldShard(..)
@@ -64,6 +65,7 @@ impl Node {
                 Record::Waited(then, earlier) => waits = (then, earlier),
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::LastHeld(pack, rank) => self.storage_mut().load_last_held(pack, rank),
+                Record::Piece(piece, wire, at) => pieces.push((*piece, wire, at)),
                 Record::Setbacks(all) => self.storage.resume_setbacks(all),
                 Record::Trend(trend) => self.storage.resume_runway(trend),
                 Record::Bookmarks(writer, all) => self.transport_mut().load_bookmarks(writer, all),
@@ -92,6 +94,7 @@ impl Node {
         }
         self.cx.recall_time();
         self.cx.note_start(starts, is_empty);
+        self.storage_mut().load_pieces(pieces);
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();

@@ -83,6 +83,7 @@ impl<T> Barrier<T> {
                 }
                 Record::OpenItem { .. }
                 | Record::Partial(_)
+                | Record::Piece(..)
                 | Record::Clocks(_)
                 | Record::Postmarks(_)
                 | Record::Gaps(_)

@@ -10,10 +10,11 @@ use super::{Brief, MAX_DECODED_BYTES};
 use crate::ids::{Hash, PackId};
 use crate::pack::{LISTED_BYTES, SharedManifest};
 
+/// It is [stored](crate::record::Record::Piece) too, so its fields are part of the disk format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ManifestPiece {
     pub pack: PackId,
-    index: u32,
+    pub index: u32,
     count: u32,
     /// The hash of all the pieces' bytes.
     whole: Hash,

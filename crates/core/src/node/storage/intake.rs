@@ -88,7 +88,7 @@ impl StorageMut<'_> {
 
     /// Takes up a consignment that came without its manifest.
     pub fn entrusted(&mut self, source: Source, pack: PackId, cell: PackCell) {
-        match self.manifest_at_hand(pack).or_else(|| self.storage.piecing.join(pack)) {
+        match self.manifest_at_hand(pack).or_else(|| self.join_pieces(pack)) {
             Some(manifest) => self.consigned(source, manifest, cell),
             // It has been deleted since, and the peer will ask about it again.
             None => self.cx.send(source.peer, Message::Receipt { pack, outcome: Outcome::NotNow }),

@@ -1,20 +1,24 @@
-//! Long manifests that arrive piece by piece, over as many contacts as it takes.
+//! Long manifests that arrive piece by piece, over as many contacts and starts as it takes.
 
 use std::collections::BTreeMap;
 
 use super::StorageMut;
 use crate::ids::PackId;
+use crate::io::Write;
 use crate::pack::SharedManifest;
+use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SOL};
-use crate::wire::{Holding, ManifestPiece};
+use crate::wire::{Holding, ManifestPiece, WIRE_VERSION};
 
 /// Pieces are kept for this long after the last came, since the next contact may be days away.
 const PATIENCE: Millis = 30 * SOL;
 
 #[derive(Debug, Default)]
 pub struct Piecing {
-    /// Each manifest's first pieces, and when the last of them came.
+    /// Each manifest's first pieces, and when the last of them came in mission time.
     manifests: BTreeMap<PackId, (Vec<ManifestPiece>, Millis)>,
+    /// How many pieces of each have records.
+    stored: BTreeMap<PackId, usize>,
 }
 
 impl Piecing {
@@ -24,7 +28,7 @@ impl Piecing {
     }
 
     /// The manifest, if all its pieces are here. They stay until there is room for its pack.
-    pub fn join(&mut self, pack: PackId) -> Option<SharedManifest> {
+    fn join(&mut self, pack: PackId) -> Option<SharedManifest> {
         let manifest = ManifestPiece::join(&self.manifests.get(&pack)?.0);
         if manifest.is_none() {
             self.manifests.remove(&pack);
@@ -47,21 +51,69 @@ impl Piecing {
             self.manifests.insert(pack, (pieces, now));
         }
     }
+
+    /// The writes that delete the records of the pieces that have been dropped.
+    fn deletions(&mut self) -> Vec<Write> {
+        let mut writes = Vec::new();
+        self.stored.retain(|&pack, stored| {
+            let kept = self.manifests.get(&pack).map_or(0, |(pieces, _)| pieces.len());
+            writes
+                .extend((kept..*stored).map(|at| Write::Delete(RecordKey::Piece(pack, at as u32))));
+            *stored = kept.min(*stored);
+            *stored > 0
+        });
+        writes
+    }
 }
 
 impl StorageMut<'_> {
     pub fn hear_manifest_piece(&mut self, piece: ManifestPiece) {
         self.drop_needless_pieces();
-        self.storage.piecing.add(piece, self.cx.now, ManifestPiece::MOST);
+        let (piecing, pack, now) = (&mut self.storage.piecing, piece.pack, self.cx.mission_time());
+        let index = piece.index as usize;
+        piecing.add(piece, now, ManifestPiece::MOST);
+        // A piece of other bytes may have taken the place of the first.
+        let pieces = piecing.manifests.get(&pack).map_or(&[][..], |(pieces, _)| pieces);
+        if let Some(last) = pieces.last().filter(|_| pieces.len() == index + 1) {
+            let stored = piecing.stored.entry(pack).or_default();
+            *stored = pieces.len().max(*stored);
+            self.cx.write(Write::Put(Record::Piece(last.clone().into(), WIRE_VERSION, now)));
+        }
+        self.delete_dropped_pieces();
+    }
+
+    pub(super) fn join_pieces(&mut self, pack: PackId) -> Option<SharedManifest> {
+        let manifest = self.storage.piecing.join(pack);
+        self.delete_dropped_pieces();
+        manifest
+    }
+
+    /// Keeps those that follow each other, and that this release can decode.
+    pub fn load_pieces(&mut self, mut all: Vec<(ManifestPiece, u32, Millis)>) {
+        all.sort_by_key(|(piece, ..)| (piece.pack, piece.index));
+        for (piece, wire, at) in all {
+            self.storage.piecing.stored.insert(piece.pack, piece.index as usize + 1);
+            if wire == WIRE_VERSION {
+                self.storage.piecing.add(piece, at, ManifestPiece::MOST);
+            }
+        }
+        self.delete_dropped_pieces();
     }
 
     pub(super) fn drop_needless_pieces(&mut self) {
         self.storage.piecing.manifests.retain(|&pack, (_, at)| {
-            self.cx.now < *at + PATIENCE
+            self.cx.mission_time() < *at + PATIENCE
                 && !self.storage.shelf.has(pack)
                 && !self.storage.incoming.contains_key(&pack)
                 && !self.cx.ledger.pack(pack).is_some_and(|cell| cell.released)
         });
+        self.delete_dropped_pieces();
+    }
+
+    fn delete_dropped_pieces(&mut self) {
+        for write in self.storage.piecing.deletions() {
+            self.cx.write(write);
+        }
     }
 }
 
@@ -82,6 +134,25 @@ mod tests {
         };
         let label = Label { to: Vec::new(), priority: 0, due: None };
         Manifest { id: PackId { seq, ..PackId::default() }, label, items: [item].into() }.into()
+    }
+
+    #[test]
+    fn the_records_of_dropped_pieces_are_deleted_once() {
+        let (mut piecing, pieces) = (Piecing::default(), ManifestPiece::cut(&long_manifest(0)));
+        let pack = pieces[0].pack;
+        piecing.add(pieces[0].clone(), 0, ManifestPiece::MOST);
+        piecing.stored.insert(pack, 3);
+        let deleted = |piecing: &mut Piecing| {
+            let index = |write| match write {
+                Write::Delete(RecordKey::Piece(_, index)) => index,
+                other => panic!("{other:?}"),
+            };
+            Vec::from_iter(piecing.deletions().into_iter().map(index))
+        };
+        assert_eq!(deleted(&mut piecing), [1, 2]);
+        assert!(piecing.join(pack).is_none());
+        assert_eq!(deleted(&mut piecing), [0]);
+        assert!(deleted(&mut piecing).is_empty() && piecing.stored.is_empty());
     }
 
     #[test]

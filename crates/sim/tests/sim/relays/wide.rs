@@ -40,11 +40,9 @@ fn a_result_crosses_in_contacts_that_are_too_short_for_its_manifest() -> Outcome
     cross_in_short_contacts("rover-1")
 }
 
-/// A known issue: the pieces of a manifest are only in memory.
 #[test]
-#[should_panic(expected = "the result never crosses")]
-fn so_it_does_if_its_receiver_restarts_after_each() {
-    cross_in_short_contacts("lander-1").unwrap();
+fn so_it_does_if_its_receiver_restarts_after_each() -> Outcome {
+    cross_in_short_contacts("lander-1")
 }
 
 #[test]
