@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use corvid_api::{Client, Code, NewDataset, Problem, PutOutcome, limits};
+use corvid_api::{Binding, Client, Code, Lookup, NewDataset, Problem, PutOutcome, State, limits};
 use corvid_core::plan::check_name;
 use corvid_tree::{Stamp, stamp};
 
@@ -87,6 +87,11 @@ impl Folder {
             }
         }
         self.numbering.as_mut().map(Numbering::sync).transpose().context("the list of numbers")?;
+        // Repeats take room until their keepers answer, and new data must not wait behind them.
+        let saved = saved_among(client, &puts).await;
+        puts.sort_by_key(|(_, new)| saved.contains(&new.name));
+        let repeats = puts.iter().filter(|(_, new)| saved.contains(&new.name));
+        let repeats = Vec::from_iter(repeats.map(|(file, _)| (file.inner.clone(), file.stamp)));
         let bar = output::count_bar(puts.len() as u64);
         let (mut batched, mut batch, mut batch_bytes, count) = (vec![], vec![], 0, puts.len());
         for (position, (file, new)) in puts.into_iter().enumerate() {
@@ -126,6 +131,8 @@ impl Folder {
             }
             bar.inc(1);
         }
+        // Those that found no room would otherwise be uploaded again in every pass.
+        self.done.extend(repeats);
         Ok(())
     }
 
@@ -205,6 +212,21 @@ impl Folder {
         self.done = done;
         Ok((files, odd))
     }
+}
+
+/// The names that the node knows to be saved. If it will not tell, the puts themselves say why.
+async fn saved_among(client: &Client, puts: &[(&Found, NewDataset)]) -> HashSet<String> {
+    let mut saved = HashSet::new();
+    for puts in puts.chunks(limits::ITEMS) {
+        let names = puts.iter().map(|(_, new)| new.name.clone()).collect();
+        let Ok(found) = client.lookup(&Lookup { names, stale: true }).await else { break };
+        let is_saved = |it: &Binding| {
+            it.datasets.iter().any(|it| it.state >= State::Saved)
+                || it.elsewhere.as_ref().is_some_and(|it| it.saved.is_some() && !it.may_be_gone)
+        };
+        saved.extend(found.answer.into_iter().filter(is_saved).map(|it| it.name));
+    }
+    saved
 }
 
 async fn finished(files: Vec<Found>) -> anyhow::Result<Vec<bool>> {

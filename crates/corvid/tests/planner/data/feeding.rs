@@ -93,6 +93,16 @@ fn a_followed_folder_is_numbered_alike_in_every_run() {
 }
 
 #[test]
+fn new_files_are_put_before_those_that_are_saved_already() {
+    let basin = Basin::of(2);
+    basin.write("camera/a", "old");
+    basin.run("r1", "put raw camera --each --wait").exits(0);
+    basin.write("camera/b", "new");
+    let stored = basin.run("r1", "put raw camera --each --json").exits(0).json()["stored"].take();
+    assert_eq!([&stored[0]["name"], &stored[1]["name"]], ["raw/b", "raw/a"]);
+}
+
+#[test]
 fn a_list_that_an_editor_has_saved_gives_the_same_numbers() {
     let basin = Basin::of(1);
     for file in ["a", "b", " c "] {
