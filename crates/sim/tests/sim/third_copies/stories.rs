@@ -26,7 +26,9 @@ fn play(seed: u64, repeats: bool) -> Outcome {
         if rng.random() {
             world.connect(row[0], row[2], FAST);
         }
-        all.iter().for_each(|&lander| world.cut(rover, lander));
+        for &lander in &all {
+            world.cut(rover, lander);
+        }
         for name in names.iter().filter(|_| repeats) {
             // It may be refused.
             _ = world.put_now(rover, name, FRAME);
