@@ -1,5 +1,8 @@
 //! Compares the template engine with a naive expansion of the same plans.
 
+#[path = "plan/heavy.rs"]
+mod heavy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use super::acceptance::Choice;
 use crate::ids::{NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::Header;
-use crate::plan::{Draft, Plan, PlanDef, Repeat, lies_inside};
+use crate::plan::{Draft, LIGHT_PLAN_MEMORY, MAX_HEAVY_MEMORY, Plan, PlanDef, Repeat, lies_inside};
 use crate::time::{Millis, SOL};
 
 /// A standing plan with more repeats in the past has a mistyped `start`.
@@ -175,9 +175,24 @@ impl Node {
         Ok(Some(self.weigh(&new.plan, &new.apart)?.warnings))
     }
 
+    /// Every node keeps every plan, so the heavy ones are bounded together.
+    fn check_memory(&self, plan: &Plan) -> Result<(), Refusal> {
+        let (new, is_heavy) = (plan.memory_bytes(), |bytes: &usize| *bytes > LIGHT_PLAN_MEMORY);
+        let known = self.plans.in_memory().map(|(_, it)| it.plan.memory_bytes()).filter(is_heavy);
+        if is_heavy(&new) && new + known.sum::<usize>() > MAX_HEAVY_MEMORY {
+            return Err(Refusal::Invalid(format!(
+                "with the other large plans it would take over {} MiB of every node's memory; submit \
+                 a file that uses `each`, or wait until those have ended and are two sols old",
+                MAX_HEAVY_MEMORY >> 20
+            )));
+        }
+        Ok(())
+    }
+
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
         self.lookup().check_names(plan, apart)?;
         self.check_inputs_outside(plan)?;
+        self.check_memory(plan)?;
         if let Some(home) = plan.def().home().filter(|&home| self.cx.is_retired(home)) {
             let name = &self.cx.fleet.node(home).name;
             return Err(Refusal::Invalid(format!("home: {name} is retired; name another node")));

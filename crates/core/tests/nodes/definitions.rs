@@ -212,3 +212,19 @@ fn a_plan_whose_results_no_node_could_hold_is_refused() {
         assert_eq!(reply.is_ok(), fits, "{reply:?}");
     }
 }
+
+#[test]
+fn heavy_plans_are_bounded_together_and_light_ones_are_still_taken() {
+    let mut bench = Bench::new();
+    let mut submit = |name: &str, arguments| {
+        let args = vec!["x".repeat(60_000); arguments];
+        let def = plan(0..4, vec![BlockDef { args, ..block(name, 9, &[], false) }]);
+        let def = PlanDef { name: name.into(), ..def };
+        bench.command(0, corvid_core::io::Command::Submit(def)).map_err(|it| it.to_string())
+    };
+    for name in ["a", "b", "c"] {
+        submit(name, 1_000).unwrap();
+    }
+    assert!(submit("d", 1_000).unwrap_err().contains("with the other large plans"));
+    submit("e", 1).unwrap();
+}

@@ -194,7 +194,8 @@ pub async fn redo(
     let asked = query.plan.clone();
     let id = api.inspect(move |node| view::find_plan(node, &asked)).await??.id.to_string();
     let (tasks, left_out) = api.choose_to_redo(&id, tasks).await?;
-    let _turn = api.bulk_turn().await;
+    // A draft can take a few hundred megabytes, so there is one at a time.
+    let _turns = (api.bulk_turn().await, api.revising.lock().await);
     let take = move |node: &Inspector| {
         let (state, old) = view::defined_plan(node, &query.plan)?;
         let earlier =

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::PlanError;
-use super::keys::{BlockKeys, PlanKey, PlanKeys, Tail};
+use super::keys::{BlockKeys, PlanKey, PlanKeys, Tail, unpacked};
 use crate::ids::{Hash, NodeId};
 use crate::packed;
 use crate::time::Millis;
@@ -110,7 +110,11 @@ impl PlanDef {
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, unpacking at most [`MAX_PLAN_BYTES`](super::MAX_PLAN_BYTES).
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PlanError> {
-        let ((name, witnesses, mut blocks), tail) = Tail::unpack::<(_, _, Vec<BlockDef>)>(bytes)?;
+        Self::decode(&unpacked(bytes)?)
+    }
+
+    pub(super) fn decode(plain: &[u8]) -> Result<Self, PlanError> {
+        let ((name, witnesses, mut blocks), tail) = Tail::read::<(_, _, Vec<BlockDef>)>(plain)?;
         for (k, block) in blocks.iter_mut().enumerate() {
             block.keys = tail.block(k);
         }

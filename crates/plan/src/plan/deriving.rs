@@ -41,10 +41,13 @@ impl Series {
     }
 }
 
-pub(super) fn too_many_names() -> PlanError {
-    PlanError::of_plan(format!(
-        "that comes to more than {MOST_NAMES} tasks and inputs; submit a plan instead"
-    ))
+pub(super) fn check_names(count: u64) -> Result<(), PlanError> {
+    if count > MOST_NAMES {
+        return Err(PlanError::of_plan(format!(
+            "that comes to more than {MOST_NAMES} tasks and inputs; submit a plan instead"
+        )));
+    }
+    Ok(())
 }
 
 impl Plan {
@@ -110,9 +113,7 @@ impl Plan {
                     continue;
                 }
                 names += 1 + u64::from(self.block(task).input_count);
-                if names > MOST_NAMES {
-                    return Err(too_many_names());
-                }
+                check_names(names)?;
                 self.consumers(&self.name(task), |users, _| open.extend(users));
             }
         }

@@ -30,6 +30,7 @@ pub struct Dozing {
     /// Made when it first dozes. `None` inside if it cannot.
     packed: OnceCell<Option<Packed>>,
     tasks: u32,
+    memory_bytes: usize,
     /// In a row, when it was to doze.
     times_found_awake: u8,
 }
@@ -50,6 +51,7 @@ impl Dozing {
     pub fn new(plan: Arc<Plan>) -> Self {
         Self {
             tasks: plan.task_count(),
+            memory_bytes: plan.memory_bytes(),
             awake: plan.into(),
             packed: OnceCell::new(),
             times_found_awake: 0,
@@ -104,6 +106,11 @@ impl Dozing {
 
     pub fn task_count(&self) -> u32 {
         self.tasks
+    }
+
+    /// While it is awake.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     pub fn producer(&self, name: &str) -> Option<u32> {

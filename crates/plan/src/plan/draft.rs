@@ -12,14 +12,19 @@ use super::graph::Needs;
 use super::keys::{self, PlanKeys, Tail};
 use super::rows::Rows;
 use super::table::Table;
-use super::{BlockDef, Plan, PlanDef, PlanError, PlanKey, Repeat};
+use super::weight::{TABLE_STRING_BYTES, check_memory};
+use super::{BlockDef, MAX_PLAN_MEMORY, Plan, PlanDef, PlanError, PlanKey, Repeat};
 use crate::fleet::Fleet;
 use crate::ids::{Hash, NodeId};
 
 /// A plan with fewer blocks is small either way.
 const FEWEST_BLOCKS: usize = 512;
 /// With more strings to a block than this on average, its templates save more than they cost.
-const MOST_STRINGS_A_BLOCK: u64 = 24;
+const MOST_STRINGS_A_BLOCK: usize = 24;
+/// Templates that take more memory than this give way to any table that takes less.
+const MOST_TEMPLATE_BYTES: usize = 16 << 20;
+/// A definition with a shorter encoding has too few strings to fill the memory.
+const FEWEST_STORED_BYTES: usize = 1 << 20;
 
 /// The blocks of a plan, not yet checked.
 #[derive(Debug, Default)]
@@ -28,14 +33,64 @@ pub struct Draft {
     encoded: Vec<u8>,
     ends: Vec<usize>,
     tail: Tail,
+    /// The memory that the blocks would take as templates.
+    template_bytes: usize,
 }
 
 impl Draft {
+    /// A draft that has become too large is sure to be refused, so it only counts further blocks.
     pub fn push(&mut self, block: &BlockDef) {
+        let block = if self.check_size().is_ok() { block } else { &BlockDef::default() };
+        self.template_bytes += block.bytes_as_templates();
         let encoded = postcard::to_extend(block, std::mem::take(&mut self.encoded));
         self.encoded = encoded.expect("every field of a plan has an encoding");
         self.tail.push(self.ends.len(), &block.keys);
         self.ends.push(self.encoded.len());
+    }
+
+    pub(super) fn check_size(&self) -> Result<(), PlanError> {
+        check_size(self.encoded.len())
+    }
+
+    /// Indexes a stored definition. One that an earlier release made of very many strings becomes a
+    /// table, with the same hash.
+    pub(super) fn open(bytes: &[u8], fleet: &Fleet) -> Result<Plan, PlanError> {
+        let plain = keys::unpacked(bytes)?;
+        if plain.len() < FEWEST_STORED_BYTES {
+            return Plan::new(PlanDef::decode(&plain)?, fleet);
+        }
+        let ((name, witnesses, count), blocks) = keys::take::<(String, Vec<_>, usize)>(&plain)?;
+        let (mut draft, mut rest) = (Self::default(), blocks);
+        for _ in 0..count {
+            let block: BlockDef;
+            (block, rest) = keys::take(rest)?;
+            draft.template_bytes += block.bytes_as_templates();
+            draft.ends.push(blocks.len() - rest.len());
+        }
+        ((), draft.tail) = Tail::read(rest)?;
+        let (start, end) = (plain.len() - blocks.len(), plain.len() - rest.len());
+        draft.encoded = plain;
+        draft.encoded.truncate(end);
+        draft.encoded.drain(..start);
+        draft.encoded.shrink_to_fit();
+        if draft.template_bytes > MOST_TEMPLATE_BYTES && !draft.repeats() {
+            let empty =
+                Plan::empty(name.clone(), witnesses.clone(), draft.tail.plan.clone(), fleet);
+            if let Some(table) = draft.table(empty, draft.template_bytes, None)? {
+                return Ok(table);
+            }
+        }
+        Plan::new(draft.into_def(name, witnesses), fleet)
+    }
+
+    /// The next repeat is made from a repeat's templates.
+    fn repeats(&self) -> bool {
+        self.tail.plan.iter().any(|key| matches!(key, PlanKey::Repeat(_)))
+    }
+
+    fn into_def(self, name: String, witnesses: Vec<NodeId>) -> PlanDef {
+        let blocks = (0..self.block_count()).map(|position| self.block(position)).collect();
+        PlanDef { name, witnesses, blocks, keys: self.tail.plan }
     }
 
     /// Sets the keys of the whole plan.
@@ -64,7 +119,7 @@ impl Draft {
         for (k, &old) in positions.iter().enumerate() {
             tail.push(k, &self.tail.block(old));
         }
-        Self { ends: positions.iter().map(copy).collect(), encoded, tail }
+        Self { ends: positions.iter().map(copy).collect(), encoded, tail, ..*self }
     }
 
     /// Makes all the checks of [`Plan::check`], and keeps the blocks as they were written.
@@ -74,10 +129,8 @@ impl Draft {
         witnesses: Vec<NodeId>,
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
-        let blocks = (0..self.block_count()).map(|position| self.block(position)).collect();
-        let keys = self.tail.plan.clone();
-        drop(self);
-        let plan = Plan::new(PlanDef { name, witnesses, blocks, keys }, fleet)?;
+        self.check_size()?;
+        let plan = Plan::new(self.into_def(name, witnesses), fleet)?;
         plan.check(fleet)?;
         plan.check_repeats(fleet).map(|()| plan)
     }
@@ -90,8 +143,8 @@ impl Draft {
         repeat: Repeat,
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
-        let blocks = (0..self.block_count()).map(|position| self.block(position)).collect();
-        let def = PlanDef { name, witnesses, blocks, keys: self.tail.plan }.into_standing(repeat);
+        self.check_size().and_then(|()| check_memory(self.template_bytes))?;
+        let def = self.into_def(name, witnesses).into_standing(repeat);
         let draft = Self::from_iter(def.blocks).with_keys(def.keys);
         draft.into_templates(def.name, def.witnesses, fleet)
     }
@@ -104,26 +157,33 @@ impl Draft {
         witnesses: Vec<NodeId>,
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
-        // The next repeat is made from a repeat's templates.
-        let repeats = self.tail.plan.iter().any(|key| matches!(key, PlanKey::Repeat(_)));
-        if self.block_count() >= FEWEST_BLOCKS
-            && !repeats
+        self.check_size()?;
+        if (self.block_count() >= FEWEST_BLOCKS || self.template_bytes > MOST_TEMPLATE_BYTES)
+            && !self.repeats()
             && let Some(table) = self.table(
                 Plan::empty(name.clone(), witnesses.clone(), self.tail.plan.clone(), fleet),
-                fleet,
+                self.template_bytes.clamp(MOST_TEMPLATE_BYTES, MAX_PLAN_MEMORY),
+                Some(fleet),
             )?
         {
             return Ok(table);
         }
+        check_memory(self.template_bytes)?;
         self.into_templates(name, witnesses, fleet)
     }
 
-    /// Fills an empty plan. `None` if the table would be too large.
-    fn table(&self, mut plan: Plan, fleet: &Fleet) -> Result<Option<Plan>, PlanError> {
+    /// Fills an empty plan. `None` if the table would take more memory than `most_bytes`, or be too
+    /// large to send. Given the `submitter`'s fleet, it makes the checks of a submission.
+    fn table(
+        &self,
+        mut plan: Plan,
+        most_bytes: usize,
+        submitter: Option<&Fleet>,
+    ) -> Result<Option<Plan>, PlanError> {
         let PlanDef { name, witnesses, .. } = &plan.def;
         let head = keys::encode(&(name, witnesses, self.block_count()));
         let tail = self.tail.encode();
-        plan.check_header(fleet)?;
+        submitter.map_or(Ok(()), |fleet| plan.check_header(fleet))?;
         check_size(head.len() + self.encoded.len() + tail.len())?;
         let content_hash = Hash::from(
             blake3::Hasher::new().update(&head).update(&self.encoded).update(&tail).finalize(),
@@ -131,21 +191,29 @@ impl Draft {
 
         let (mut rows, mut compiler) = (Rows::new(&plan.def, content_hash), Compiler::default());
         let mut firsts = Vec::with_capacity(self.block_count());
-        let mut strings = 0;
+        let most_strings = match self.template_bytes > MOST_TEMPLATE_BYTES {
+            true => usize::MAX,
+            false => MOST_STRINGS_A_BLOCK * self.block_count(),
+        };
+        let (mut strings, mut block_bytes) = (0, 0);
         for position in 0..self.block_count() {
             let (def, in_block) = (self.block(position), |e: PlanError| e.in_block(position));
             let (block, templates) = compiler.compile(&def).map_err(in_block)?;
-            plan.check_block(&def, &templates, fleet).map_err(in_block)?;
+            if let Some(fleet) = submitter {
+                plan.check_block(&def, &templates, fleet).map_err(in_block)?;
+            }
             firsts.push(block.tasks.start);
-            strings += block.tasks.len() as u64
-                * (1 + u64::from(block.input_count) + def.args.len() as u64);
-            if strings > MOST_STRINGS_A_BLOCK * self.block_count() as u64
-                || !rows.spell_out(&block, &templates, &plan.nodes, &mut plan.blocks)
+            strings += block.tasks.len() * (1 + block.input_count as usize + def.args.len());
+            let most_text = most_bytes.saturating_sub(block_bytes + TABLE_STRING_BYTES * strings);
+            let before = plan.blocks.len();
+            if strings > most_strings
+                || !rows.spell_out(&block, &templates, &plan.nodes, &mut plan.blocks, most_text)
             {
                 return Ok(None);
             }
+            block_bytes += (plan.blocks.len() - before) * block.bytes_in_table();
         }
-        let mut table = Table::new(rows, &plan.blocks).expect("the rows were made with the blocks");
+        let Some(mut table) = Table::new(rows, &plan.blocks) else { return Ok(None) };
 
         let written = Drafted { draft: self, firsts };
         let needs =
@@ -153,11 +221,13 @@ impl Draft {
         let repeated = table.repeated_name();
         // The checks ask the plan, which answers from its table.
         plan.table = Some(table);
-        plan.check_width(&written)?;
-        repeated.map_or(Ok(()), |task| plan.check_sole_producer(task, &written))?;
-        plan.check_acyclic(&needs.looping(self.block_count()), &written)?;
-        plan.check_editions(&written)?;
-        plan.check_inputs_outside(&written)?;
+        if submitter.is_some() {
+            plan.check_width(&written)?;
+            repeated.map_or(Ok(()), |task| plan.check_sole_producer(task, &written))?;
+            plan.check_acyclic(&needs.looping(self.block_count()), &written)?;
+            plan.check_editions(&written)?;
+            plan.check_inputs_outside(&written)?;
+        }
 
         let own = || written.firsts.iter().map(|&task| plan.block(task));
         let deadlines = needs.least_downstream(own().map(|block| block.deadline));
@@ -167,7 +237,8 @@ impl Draft {
         table.set_urgencies(&mut plan.blocks, written.firsts.into_iter().zip(urgencies));
         let fits = table.rows.fit_with(&plan.blocks, &plan.table_tail());
         // The blocks have been cut, so where they ended before must be forgotten.
-        Ok(fits.then_some(Plan { table: Some(table), ends: Default::default(), ..plan }))
+        let plan = Plan { table: Some(table), ends: Default::default(), ..plan };
+        Ok((fits && plan.memory_bytes() <= most_bytes).then_some(plan))
     }
 
     fn encoding(&self, position: usize) -> &[u8] {

@@ -180,6 +180,7 @@ impl Plan {
             let latest = block.runtime + LONGEST_WAIT;
             block.deadline = if left > block.runtime { left.min(latest) } else { latest };
             draft.push(&block);
+            draft.check_size()?;
         }
         let Occasion { of, number, as_of, .. } = occasion;
         let keys = self.def.home().map(PlanKey::Home).into_iter();

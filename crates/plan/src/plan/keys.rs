@@ -114,15 +114,27 @@ impl Tail {
 
     /// Reads the compressed form of what [`after`](Self::after) wrote.
     pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, Self), PlanError> {
-        let read = || {
-            let plain = packed::decompress(bytes, MAX_PLAN_BYTES)?;
-            match postcard::take_from_bytes(&plain).map_err(|error| error.to_string())? {
-                (fixed, []) => Ok((fixed, Self::default())),
-                (fixed, tail) => Ok((fixed, packed::decode(tail)?)),
-            }
-        };
-        read().map_err(|cause: String| PlanError::damaged(&cause))
+        Self::read(&unpacked(bytes)?)
     }
+
+    /// Reads what [`after`](Self::after) wrote.
+    pub fn read<T: DeserializeOwned>(plain: &[u8]) -> Result<(T, Self), PlanError> {
+        match take(plain)? {
+            (fixed, []) => Ok((fixed, Self::default())),
+            (fixed, tail) => {
+                Ok((fixed, packed::decode(tail).map_err(|cause| PlanError::damaged(&cause))?))
+            }
+        }
+    }
+}
+
+pub(super) fn unpacked(bytes: &[u8]) -> Result<Vec<u8>, PlanError> {
+    packed::decompress(bytes, MAX_PLAN_BYTES).map_err(|cause| PlanError::damaged(&cause))
+}
+
+/// The first value of a plan's encoding, and what follows it.
+pub(super) fn take<T: DeserializeOwned>(plain: &[u8]) -> Result<(T, &[u8]), PlanError> {
+    postcard::take_from_bytes(plain).map_err(|error| PlanError::damaged(&error.to_string()))
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {

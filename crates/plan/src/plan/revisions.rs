@@ -357,12 +357,18 @@ impl<'p> Versions<'p> {
         let Some(original) = self.plan(first) else {
             return Vec::new();
         };
+        let added = self.names_added(first, original);
+        (0..original.task_count()).map(|task| original.name(task)).chain(added).collect()
+    }
+
+    /// Those of them that the `original` does not have.
+    fn names_added(&self, first: PlanId, original: &Plan) -> BTreeSet<String> {
         let mut added = BTreeSet::new();
         for (_, plan) in &self.plans {
             let own = plan.def.revision().filter(|it| it.of == first).map_or(0, |it| it.own);
             let names = (0..own.min(plan.task_count())).map(|task| plan.plain_name(task));
             added.extend(names.filter(|name| original.producer(name).is_none()));
         }
-        (0..original.task_count()).map(|task| original.name(task)).chain(added).collect()
+        added
     }
 }

@@ -11,8 +11,6 @@ use crate::time::Millis;
 
 /// Ends each string. No name or argument can hold it.
 pub(super) const END: char = '\0';
-/// The blocks and their shares take the other half of a plan's bytes at most.
-const MOST_TEXT_BYTES: usize = MAX_PLAN_BYTES / 2;
 const MOST_BLOCKS: usize = MAX_PLAN_BYTES / 512;
 
 /// An urgent deadline and priority.
@@ -52,6 +50,7 @@ impl Rows {
         templates: &Templates,
         nodes: &NodesByName,
         blocks: &mut Vec<Block>,
+        most_text: usize,
     ) -> bool {
         let variants = templates.name.variants();
         for (task, offset) in block.tasks.clone().zip(0..) {
@@ -65,7 +64,7 @@ impl Rows {
             for (template, variant) in iter::once(name).chain(inputs).chain(args) {
                 template.write(combination, variant, &mut self.text);
                 self.text.push(END);
-                if self.text.len() > MOST_TEXT_BYTES {
+                if self.text.len() > most_text.min(MAX_PLAN_BYTES) {
                     return false;
                 }
             }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::rows::{END, Rows, Urgency};
+use super::weight::TABLE_STRING_BYTES;
 use super::{Block, MAX_OUTPUT_BYTES, MAX_SPAN};
 use crate::ids::NodeId;
 
@@ -73,6 +74,11 @@ impl Table {
         table.names = table.index(tasks.clone().map(|task| table.strings_of(task).0));
         table.inputs = table.index(tasks.flat_map(|task| table.strings_of(task).1));
         Some(table)
+    }
+
+    /// The memory of its strings.
+    pub fn bytes(&self) -> usize {
+        self.rows.text.len() + TABLE_STRING_BYTES * self.starts.len()
     }
 
     /// Applies [`Rows::cut_by_urgency`].

@@ -13,7 +13,7 @@ use self::times::shift_editions;
 use super::{Health, Relative, Revision, Version, Versions};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId, ranges_of};
-use crate::plan::deriving::{MOST_NAMES, tag, too_many_names};
+use crate::plan::deriving::{MOST_NAMES, check_names, tag};
 use crate::plan::template::escape_name;
 use crate::plan::{BlockDef, BlockKey, Draft, Output, Plan, PlanError, PlanKey, Series};
 use crate::time::Millis;
@@ -40,8 +40,11 @@ struct Drafting<'p> {
     now: Millis,
     relatives: BTreeMap<PlanId, &'p Relative>,
     versions: Versions<'p>,
-    /// The plain names that earlier files have had.
-    former: FxHashSet<String>,
+    /// The plan as it was first submitted, and the plain names that later files have added to it.
+    original: &'p Plan,
+    added: &'p BTreeSet<String>,
+    /// How many tasks and inputs are made again. Past the limit, no more are noted.
+    names: u64,
     /// The plain names that are made again, and those of them whose readers have yet to be.
     fresh: FxHashSet<String>,
     unfollowed: Vec<String>,
@@ -90,7 +93,11 @@ impl Plan {
         fleet: &Fleet,
     ) -> Result<Revised, PlanError> {
         let versions = Versions::new(relatives.iter().map(|it| (it.id, &*it.plan)).collect());
-        let former = versions.names_of(first);
+        let unknown = || PlanError::of_plan("this node does not have the plan".into());
+        let original = versions.plan(first).ok_or_else(unknown)?;
+        let added = versions.names_added(first, original);
+        let former =
+            || (0..original.task_count()).map(|it| original.name(it)).chain(added.iter().cloned());
         // A repeat's file does not name the redos that it reads.
         let renewal = self.def.repeat().and(versions.plan(first)).and_then(|it| it.def.renewal());
         let renewed = renewal.map(|it| self.renewed(it.untagged(), fleet)).transpose()?;
@@ -100,7 +107,9 @@ impl Plan {
             now,
             relatives: relatives.iter().map(|it| (it.id, it)).collect(),
             versions,
-            former: former.iter().cloned().collect(),
+            original,
+            added: &added,
+            names: 0,
             fresh: FxHashSet::default(),
             unfollowed: Vec::new(),
             unsupplied: Vec::new(),
@@ -115,25 +124,29 @@ impl Plan {
             with_editions: BTreeMap::new(),
         };
         let name = &drafting.relatives[&first].plan.def.name;
-        if *name != self.def.name && former.iter().all(|it| self.producer(it).is_none()) {
+        if *name != self.def.name && former().all(|it| self.producer(&it).is_none()) {
             let cause =
                 format!("the file has neither the name of plan {name} nor any of its tasks");
             return Err(PlanError::of_plan(cause));
         }
         let mut dropped = 0;
-        for name in former.iter().filter(|name| self.producer(name).is_none()) {
-            dropped += u32::from(drafting.drop_task(name)?);
+        for name in former().filter(|name| self.producer(name).is_none()) {
+            dropped += u32::from(drafting.drop_task(&name)?);
+            check_names(dropped.into())?;
         }
         for task in 0..self.task_count() {
             drafting.compare(task)?;
+            check_names(drafting.names)?;
         }
         drafting.follow_fresh();
         drafting.remake_lost();
         while let Some(name) = drafting.unsupplied.pop() {
+            check_names(drafting.names)?;
             drafting.restore_inputs(&name)?;
             drafting.join_outputs(&name);
             drafting.follow_fresh();
         }
+        check_names(drafting.names)?;
         drafting.finish((first, number), dropped, witnesses)
     }
 }
@@ -141,6 +154,11 @@ impl Plan {
 impl<'p> Drafting<'p> {
     fn health(&self, task: TaskId) -> Option<Health> {
         self.relatives[&task.plan].health.get(&task.index).copied()
+    }
+
+    /// Whether an earlier file has had the plain name.
+    fn is_former(&self, plain: &str) -> bool {
+        self.original.producer(plain).is_some() || self.added.contains(plain)
     }
 
     /// Tells whether the plan still had the task.
@@ -163,7 +181,7 @@ impl<'p> Drafting<'p> {
     fn compare(&mut self, task: u32) -> Result<(), PlanError> {
         let plain = self.file.name(task);
         let versions = self.versions.all(&plain);
-        if let Some(other) = versions.first().filter(|_| !self.former.contains(&plain)) {
+        if let Some(other) = versions.first().filter(|_| !self.is_former(&plain)) {
             let plan = &other.plan.def.name;
             return Err(PlanError::of_plan(format!(
                 "{plain} is made by plan {plan}; revise that one"
@@ -232,10 +250,12 @@ impl<'p> Drafting<'p> {
     }
 
     /// Tells whether that is news.
-    fn remake(&mut self, plain: String) -> bool {
-        if !self.fresh.insert(plain.clone()) {
+    fn remake(&mut self, plan: &Plan, task: u32) -> bool {
+        let plain = plan.plain_name(task);
+        if self.names > MOST_NAMES || !self.fresh.insert(plain.clone()) {
             return false;
         }
+        self.names += 1 + u64::from(plan.block(task).input_count);
         let versions = self.versions.all(&plain).into_iter().map(|version| version.task);
         self.replaced.extend(versions.filter(|task| !self.versions.replaced.contains(task)));
         self.unfollowed.push(plain);
@@ -243,8 +263,8 @@ impl<'p> Drafting<'p> {
     }
 
     fn remake_own(&mut self, task: u32) {
-        if self.own.insert(task) {
-            self.remake(self.file.name(task));
+        if self.names <= MOST_NAMES && self.own.insert(task) {
+            self.remake(self.file, task);
         }
     }
 
@@ -285,16 +305,14 @@ impl<'p> Drafting<'p> {
 
     /// With the tags that it has given to inputs.
     fn draft(&self, tag: &str) -> Result<(Draft, BTreeSet<String>), PlanError> {
-        let own = self.own.iter().map(|&task| (None, task));
-        let followers = self.followers.iter().map(|it| (Some(self.relatives[&it.plan]), it.index));
-        let (mut draft, mut input_tags, mut names) = (Draft::default(), BTreeSet::new(), 0);
+        // The file is no plan yet, so its tasks have only their indices.
+        let own = self.own.iter().map(|&index| (TaskId { plan: PlanId([0; 8]), index }, self.file));
+        let followers = self.followers.iter().map(|&it| (it, &*self.relatives[&it.plan].plan));
+        let (tasks, mut input_tags) = (Vec::from_iter(own.chain(followers)), BTreeSet::new());
         let begins = self.start().unwrap_or(self.now);
-        for (relative, task) in own.chain(followers) {
-            let plan = relative.map_or(self.file, |it| &it.plan);
-            names += 1 + u64::from(plan.block(task).input_count);
-            if names > MOST_NAMES {
-                return Err(too_many_names());
-            }
+        let draft = Draft::of_copies(&tasks, self.fleet, |position| {
+            let (TaskId { plan: id, index: task }, plan) = tasks[position];
+            let relative = (position >= self.own.len()).then(|| self.relatives[&id]);
             let written = match relative {
                 Some(it) => {
                     self.versions.inputs_as_written(TaskId { plan: it.id, index: task }, plan)
@@ -304,8 +322,7 @@ impl<'p> Drafting<'p> {
             let mut block = self.spell_out(plan, task, &written, tag, &mut input_tags)?;
             let Some(Relative { id, homes, amended, .. }) = relative else {
                 shift_editions(&mut block, self.file.def.start().unwrap_or(self.now), begins);
-                draft.push(&block);
-                continue;
+                return Ok(block);
             };
             if let Some((priority, deadline)) = amended.get(&task) {
                 block.priority = priority.unwrap_or(block.priority);
@@ -318,8 +335,8 @@ impl<'p> Drafting<'p> {
                     .deliver
                     .extend(homes.iter().map(|&it| escape_name(&self.fleet.node(it).name)));
             }
-            draft.push(&block);
-        }
+            Ok(block)
+        })?;
         Ok((draft, input_tags))
     }
 
@@ -418,7 +435,9 @@ impl<'p> Drafting<'p> {
         let tag = tag(&(first, &name, &witnesses, &keys, &replaces, digest));
         let (draft, _) = self.draft(&tag)?;
         keys.insert(PlanKey::Revision(Revision { of: first, tag, input_tags, own, replaces }));
-        revised.plan = Some(draft.with_keys(keys).into_compact(name, witnesses, self.fleet)?);
+        let fleet = self.fleet;
+        drop(self);
+        revised.plan = Some(draft.with_keys(keys).into_compact(name, witnesses, fleet)?);
         Ok(revised)
     }
 }

@@ -1,14 +1,14 @@
 //! A new plan that does some of a plan's tasks again. Names are bound for good and votes are never
 //! reopened, so this is how a withdrawn result or a disputed task is replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 
 use super::{Version, Versions};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
-use crate::plan::deriving::{MOST_NAMES, too_many_names};
+use crate::plan::deriving::check_names;
 use crate::plan::{Draft, Plan, PlanDef, PlanError, PlanKey, PlanKeys};
 
 impl<'p> Versions<'p> {
@@ -28,9 +28,9 @@ impl<'p> Versions<'p> {
         let first = old.def.revision().map_or(id, |revision| revision.of);
         let is_its = |it: &Version| it.task.plan == id || it.written_for() == Some(first);
         let (tasks, names) = self.with_dependents(tasks.map(|it| old.plain_name(it)), is_its)?;
-        let (mut draft, mut tagged) = (Draft::default(), Vec::new());
-        for (index, (task, plan)) in (0..).zip(tasks) {
-            let mut inputs = Vec::new();
+        let (tasks, mut tagged) = (Vec::from_iter(tasks), BTreeSet::new());
+        let draft = Draft::of_copies(&tasks, fleet, |index| {
+            let ((task, plan), mut inputs) = (tasks[index], Vec::new());
             for (input, plain) in
                 plan.inputs(task.index).into_iter().zip(&self.inputs_as_written(task, plan))
             {
@@ -42,14 +42,15 @@ impl<'p> Versions<'p> {
                 let read = earlier.iter().find_map(remade).unwrap_or_else(|| plain.clone());
                 let version = self.current(&read)?;
                 if version != read {
-                    tagged.push([index, inputs.len() as u32]);
+                    tagged.insert([index as u32, inputs.len() as u32]);
                 }
                 inputs.push(Some(version));
             }
             let output = format!("{name}/{}", plan.plain_name(task.index));
-            draft.push(&plan.spell_out(task.index, &output, &inputs, fleet));
-        }
-        keys.extend((!tagged.is_empty()).then_some(PlanKey::Tagged(tagged)));
+            Ok(plan.spell_out(task.index, &output, &inputs, fleet))
+        })?;
+        drop((tasks, names));
+        keys.extend((!tagged.is_empty()).then(|| PlanKey::Tagged(Vec::from_iter(tagged))));
         keys.insert(PlanKey::Redo(first));
         draft.with_keys(keys).into_compact(name.into(), witnesses, fleet)
     }
@@ -70,9 +71,7 @@ impl<'p> Versions<'p> {
             }
             let Some(Version { task, plan, .. }) = self.latest(&plain)? else { continue };
             size += 1 + u64::from(plan.block(task.index).input_count);
-            if size > MOST_NAMES {
-                return Err(too_many_names());
-            }
+            check_names(size)?;
             tasks.insert(task, plan);
             names.insert(plain);
             let readers = versions.iter().flat_map(|version| self.readers(&version.name));

@@ -14,7 +14,7 @@ impl<'p> Drafting<'p> {
     pub(super) fn readers(&self, dataset: &str) -> Vec<(TaskId, &'p Plan)> {
         let mut readers = self.versions.readers(dataset);
         readers.retain(|&(task, plan)| {
-            !self.is_cancelled(task) && !self.former.contains(&plan.plain_name(task.index))
+            !self.is_cancelled(task) && !self.is_former(&plan.plain_name(task.index))
         });
         readers
     }
@@ -52,7 +52,7 @@ impl<'p> Drafting<'p> {
     }
 
     fn take_along(&mut self, task: TaskId, plan: &Plan) {
-        if self.remake(plan.plain_name(task.index)) {
+        if self.remake(plan, task.index) {
             self.followers.insert(task);
         }
     }
@@ -105,7 +105,7 @@ impl<'p> Drafting<'p> {
         let (mut plans, mut names) = (BTreeSet::new(), FxHashSet::default());
         while let Some((task, plan)) = open.pop() {
             let plain = plan.plain_name(task.index);
-            if self.former.contains(&plain) || !names.insert(plain.clone()) {
+            if self.is_former(&plain) || !names.insert(plain.clone()) {
                 continue;
             }
             plans.insert(&*self.origin(task).def.name);
