@@ -4,6 +4,8 @@
 
 **Cause.** A node publishes its wants 16 times at once, and then once in 12 beats, which is 240 s with no plan open. A read spends several of those. Only a node that is linked to most of the fleet earns them back quickly.
 
-**What would fix it.** A node that is idle for want of an input already asks at once, and a client's request could do the same. That was not tried.
+**Fix.** A client's request for a name that is not among the wants is published and pushed at once. After a list of 512 names the node rests for a second, so that clients cannot fill a link.
 
-`known_issue_a_rover_asks_at_once_for_each_of_twenty_names_in_turn` shows it.
+**Test.** `a_rover_asks_at_once_for_each_of_twenty_names_in_turn`, in crates/sim/tests/sim/effort.rs.
+
+**Cost.** Each such `get` sends the node's wants to the whole fleet, where a run of them used to be batched.

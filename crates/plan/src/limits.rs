@@ -33,6 +33,10 @@ pub struct SizeLimits {
     pub offer_packs: usize,
     /// About so many held tasks are reviewed in one step, which takes a tenth of a second at most.
     pub step_tasks: u32,
+    /// A node asks for this many names at once, besides its pins: 6 kB to gossip. Each brings a whole pack.
+    pub wants: usize,
+    /// One round earmarks this many tasks of each sort for one peer.
+    pub round_tasks: usize,
     /// Finished work leaves memory once its plan is this old.
     pub filed_after: Millis,
     /// Repeats are made this far ahead, which outlasts a storm, or as far as a longer `silence`.
@@ -52,6 +56,8 @@ impl SizeLimits {
         backlog_packs: 256,
         offer_packs: 2_048,
         step_tasks: 50_000,
+        wants: 512,
+        round_tasks: 4096,
         filed_after: 2 * SOL,
         repeats_ahead: 7 * SOL,
     };

@@ -1,8 +1,6 @@
 //! Passing each command of a client to the component that carries it out.
 
 use super::Node;
-use super::names::REQUEST_LIFE;
-use crate::ids::NameKey;
 use crate::io::{Command, Order, Refusal, Reply, Sealing};
 use crate::time::Millis;
 
@@ -66,9 +64,7 @@ impl Node {
                 self.storage_mut().review_loans();
             }
             Command::Fetch(names) => {
-                for name in &names {
-                    self.names_mut().request(NameKey::of(name), REQUEST_LIFE);
-                }
+                self.names_mut().fetch(&names);
                 self.storage_mut().review_loans();
             }
             Command::Order { plan, tasks, order } => {

@@ -1,5 +1,7 @@
 //! Getting a dataset to the node that wants it.
 
+mod ballast;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
 use corvid_core::needs::Needs;

@@ -379,6 +379,8 @@ fn small_limits(dice: &mut Dice) -> SizeLimits {
         backlog_packs: dice.pick(&[2, 8]),
         offer_packs: 16,
         step_tasks: dice.pick(&[3, 100]),
+        wants: 32,
+        round_tasks: 16,
         filed_after: MINUTE,
         repeats_ahead: MINUTE,
     }

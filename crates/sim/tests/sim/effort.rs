@@ -239,7 +239,6 @@ fn rovers_without_a_lander_pass_votes_on_at_once_in_a_flood() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn known_issue_a_rover_asks_at_once_for_each_of_twenty_names_in_turn() {
-    fetch_in_turn(20).unwrap();
+fn a_rover_asks_at_once_for_each_of_twenty_names_in_turn() -> Outcome {
+    fetch_in_turn(20)
 }

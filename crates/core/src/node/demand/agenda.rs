@@ -9,7 +9,7 @@ use super::arrears::Arrears;
 use super::chains::Step;
 use super::chains::{Chains, Front};
 use super::groups::Groups;
-use crate::ids::{PlanId, TaskId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::node::context::BUSY_TASKS;
 use crate::node::directory::Directory;
 use crate::policy::{Lane, LaneId, Urgency};
@@ -25,6 +25,8 @@ pub struct Agenda {
     pub chains: Chains,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
+    /// Where the search among those goes on for each peer, and since when it has stood there.
+    pub misfits_from: BTreeMap<NodeId, (TaskId, Millis)>,
     pub put_off: BTreeSet<TaskId>,
     pub arrears: Arrears,
     pub reviews: Reviews,

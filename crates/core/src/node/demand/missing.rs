@@ -3,10 +3,16 @@
 //! Each name is kept once, however many tasks read it, and is looked at again only when it is about
 //! to be asked for. So neither memory nor the cost of asking grows with the inputs of a task.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Range;
 
+use super::window::{Moment, Window};
 use crate::ids::{NameKey, PlanId, TaskId};
+use crate::time::Millis;
+
+/// The inputs of a plan's tasks with one priority and deadline are a group of the [`Window`].
+pub type Rank = (Reverse<u8>, Millis, PlanId);
 
 /// One place where a name is an input, from which it can be spelt.
 #[derive(Clone, Copy, Debug)]
@@ -23,20 +29,34 @@ pub struct Missing {
     askable: BTreeMap<NameKey, Reader>,
     /// Results that do not exist yet, by the task that makes each.
     unmade: BTreeMap<TaskId, (NameKey, Reader)>,
-    /// The turn in which names were last picked, the name that they came after, and the last of them.
-    window: (u64, Option<NameKey>, Option<NameKey>),
+    /// The askable names that the window has yet to be told of, each with a task that reads it.
+    ungrouped: Vec<(NameKey, TaskId)>,
+    window: Window<Rank>,
 }
 
 impl Missing {
-    /// Forgets the tasks that are no longer short, and gives those that are new.
-    pub fn unnoted(&mut self, short: &BTreeSet<TaskId>, most: usize) -> Vec<TaskId> {
+    /// Forgets the tasks that are no longer short, and gives new ones, from each rank in turn.
+    pub fn unnoted(
+        &mut self,
+        short: &BTreeSet<TaskId>,
+        most: usize,
+        rank: impl Fn(TaskId) -> Rank,
+    ) -> Vec<TaskId> {
         for task in Vec::from_iter(self.noted.difference(short).copied()) {
             self.noted.remove(&task);
         }
         if short.is_empty() {
             *self = Self::default();
         }
-        short.difference(&self.noted).take(most).copied().collect()
+        let (mut counts, mut tasks) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for &task in short.difference(&self.noted) {
+            let rank = rank(task);
+            let count = counts.entry(rank).or_default();
+            *count += 1;
+            tasks.extend((*count <= most).then_some((*count, rank, task)));
+        }
+        tasks.sort_unstable();
+        tasks.into_iter().take(most).map(|(.., task)| task).collect()
     }
 
     pub fn note(&mut self, task: TaskId) {
@@ -51,65 +71,48 @@ impl Missing {
     pub fn add(&mut self, name: NameKey, reader: Reader, maker: Option<TaskId>) {
         match maker {
             Some(maker) => _ = self.unmade.insert(maker, (name, reader)),
-            None => _ = self.askable.insert(name, reader),
+            None => {
+                self.askable.insert(name, reader);
+                self.ungrouped.push((name, reader.task));
+            }
         }
     }
 
     /// Moves on the results of those of these tasks that are `done`, and tells whether any were.
     pub fn made(&mut self, tasks: Range<TaskId>, done: impl Fn(TaskId) -> bool) -> bool {
-        let before = self.unmade.len();
-        self.askable.extend(self.unmade.extract_if(tasks, |&task, _| done(task)).map(|(_, it)| it));
-        self.unmade.len() < before
+        let made = Vec::from_iter(self.unmade.extract_if(tasks, |&task, _| done(task)));
+        for &(_, (name, reader)) in &made {
+            self.add(name, reader, None);
+        }
+        !made.is_empty()
     }
 
     pub fn reader(&self, name: NameKey) -> Option<Reader> {
         self.askable.get(&name).copied()
     }
 
-    /// Up to `most` names that are `still_wanted`. Each turn goes on from where the last stopped, so
-    /// that names which will never exist cannot crowd out the rest.
+    /// Up to `most` names that are `still_wanted`.
     pub fn pick(
         &mut self,
         most: usize,
-        turn: u64,
+        moment: Moment,
+        rank: impl Fn(TaskId) -> Rank,
         still_wanted: impl Fn(NameKey, Reader) -> bool,
-    ) -> Vec<NameKey> {
-        let (last_turn, after, last) = self.window;
-        let after = if turn == last_turn { after } else { last };
-        let later =
-            self.askable.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let earlier = self.askable.iter().take_while(|&(&name, _)| Some(name) <= after);
-        let (mut picked, mut met) = (Vec::new(), Vec::new());
-        for (&name, &reader) in later.chain(earlier) {
-            if still_wanted(name, reader) { &mut picked } else { &mut met }.push(name);
-            if picked.len() == most {
-                break;
+    ) -> BTreeSet<NameKey> {
+        for (name, reader) in std::mem::take(&mut self.ungrouped) {
+            self.window.insert(rank(reader), name);
+        }
+        self.window.pick(most, moment, |_, name| {
+            let is_wanted = self.askable.get(&name).is_some_and(|&it| still_wanted(name, it));
+            if !is_wanted {
+                self.askable.remove(&name);
             }
-        }
-        for name in &met {
-            self.askable.remove(name);
-        }
-        self.window = (turn, after, picked.last().copied());
-        picked
+            is_wanted
+        })
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_name_has_its_turn_and_is_looked_at_only_then() {
-        let task = TaskId { plan: PlanId([0; 8]), index: 0 };
-        let mut missing = Missing::default();
-        let names: BTreeSet<_> = (0..100).map(|k| NameKey::of(&k.to_string())).collect();
-        for &name in &names {
-            missing.add(name, Reader { task, position: 0 }, None);
-        }
-        let looks = std::cell::Cell::new(0);
-        let wanted = |_, _| looks.replace(looks.get() + 1) < u32::MAX;
-        assert_eq!(missing.pick(30, 0, wanted), missing.pick(30, 0, wanted));
-        let picked: BTreeSet<_> = (1..=4).flat_map(|turn| missing.pick(30, turn, wanted)).collect();
-        assert_eq!((picked, looks.get()), (names, 6 * 30));
+    /// Whether tasks wait to be gone through, or names for their trial.
+    pub fn is_behind(&self, short: &BTreeSet<TaskId>) -> bool {
+        self.noted.len() < short.len() || self.window.is_behind()
     }
 }

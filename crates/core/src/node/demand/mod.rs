@@ -12,13 +12,15 @@ mod missing;
 mod occupancy;
 mod requests;
 mod slots;
+mod window;
 
 pub use self::agenda::{Agenda, Duty, State};
 pub use self::chains::Step;
 pub use self::displaced::{Displaced, TURN_BEATS};
 pub use self::failures::Excused;
 pub use self::groups::Group;
-pub use self::missing::Reader;
+pub use self::missing::{Rank, Reader};
 pub use self::occupancy::Capacity;
-pub use self::requests::{Asker, List, Requests, TASKS_A_STEP, WANTS};
+pub use self::requests::{Asker, List, Requests, TASKS_A_STEP};
 pub use self::slots::{Curfew, Running, Slots};
+pub use self::window::Moment;

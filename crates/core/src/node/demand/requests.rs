@@ -7,8 +7,9 @@ use smallvec::SmallVec;
 
 use super::agenda::Agenda;
 use super::displaced::Displaced;
-use super::fetches::Fetches;
+use super::fetches::{Call, Fetches};
 use super::missing::{Missing, Reader};
+use super::window::Window;
 use crate::ids::{NameKey, NodeId, PackId, TaskId};
 use crate::ledger::pins::PageId;
 use crate::node::context::Context;
@@ -18,10 +19,8 @@ use crate::plan::MAX_PRIORITY;
 use crate::recount::Outcome;
 use crate::time::Millis;
 
-/// The most names that a node asks for at once, besides its pins: 6 kB to gossip. Each brings a whole pack.
-pub const WANTS: usize = 512;
 /// The most tasks whose missing inputs are worked out in one step, and about the most inputs.
-pub const TASKS_A_STEP: usize = 4 * WANTS;
+pub const TASKS_A_STEP: usize = 2048;
 
 type Nodes = SmallVec<[NodeId; 2]>;
 
@@ -42,6 +41,9 @@ pub enum List {
 #[derive(Debug, Default)]
 pub struct Requests {
     pub fetches: Fetches,
+    /// Which of those are asked for, and which of the inputs that are fetched ahead.
+    pub fetching: Window<Call>,
+    pub ahead: Window<()>,
     /// For each pack that brought names which were to be fetched: how many, and when the last of those
     /// requests would have ended.
     pub fetched: BTreeMap<PackId, (u32, Millis)>,
@@ -56,6 +58,12 @@ pub struct Requests {
     pub too_large: FxHashMap<NameKey, TooLarge>,
     /// This node's published wants may be out of date.
     pub stale: bool,
+    /// They will be then, since names wait for a place.
+    pub stale_at: Option<Millis>,
+    /// A client waits for a name that is not among them.
+    pub client_waits: bool,
+    /// The earliest time at which a client can have them published again.
+    pub rests_until: Millis,
 
     /// Every node's wants as last seen, and indexed by name and by the local pack that has it.
     pub seen: BTreeMap<Asker, (Vec<NameKey>, BTreeSet<PackId>)>,

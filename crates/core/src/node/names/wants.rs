@@ -5,7 +5,8 @@ mod displaced;
 mod pinned;
 mod ranked;
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::NamesMut;
@@ -15,13 +16,20 @@ use crate::ledger::task::TaskCell;
 use crate::ledger::values::{Wants, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::context::Context;
-use crate::node::demand::{Asker, List, Reader, Requests, TASKS_A_STEP, TURN_BEATS, WANTS};
+use crate::node::demand::{
+    Agenda, Asker, List, Moment, Rank, Reader, Requests, TASKS_A_STEP, TURN_BEATS,
+};
 use crate::node::shelf::Place;
 use crate::node::signals::TooLarge;
-use crate::time::{HOUR, Millis};
+use crate::time::{HOUR, Millis, SECOND};
 
-/// Inputs go first, but fetches are sure of this many.
-const SURE_WANTS: usize = WANTS / 4;
+/// A trial is as long as the wants' own period, so that trials leave their bursts to others.
+const TRIAL_BEATS: u64 = 12;
+const SHORTEST_TRIAL: Millis = 5 * SECOND;
+/// A client's request goes out at once, but after a long list there is a rest. So clients fill no link
+/// with more than 6 kB of wants a second, and take a small share of the thread.
+const REST_A_WANT: Millis = 2;
+const FETCHES_A_MILLI: u64 = 50;
 pub const REQUEST_LIFE: Millis = 24 * HOUR;
 const INPUTS_A_STEP: u32 = 50_000;
 /// So few names cost next to nothing to ask for.
@@ -33,15 +41,10 @@ fn is_made_or_stopped(cx: &Context, task: TaskId) -> bool {
     cx.has_result(task) || cx.ledger.task(task).is_some_and(|cell| is_stopped(cell))
 }
 
-/// Up to `most` of the names. Taking turns keeps those that will never exist from crowding out the rest.
-fn take_turn(mut names: Vec<NameKey>, most: usize, turn: u64) -> Vec<NameKey> {
-    if names.len() > most {
-        names.sort_unstable();
-        let first = (turn as usize).wrapping_mul(most) % names.len();
-        names.rotate_left(first);
-        names.truncate(most);
-    }
-    names
+fn rank_of(agenda: &Agenda, task: TaskId) -> Rank {
+    let urgency = agenda.get(task).map(|duty| duty.urgency);
+    let (priority, due) = urgency.map_or((0, Millis::MAX), |it| (it.priority, it.due));
+    (Reverse(priority), due, task.plan)
 }
 
 impl NamesMut<'_> {
@@ -52,6 +55,21 @@ impl NamesMut<'_> {
             return;
         }
         self.requests.stale |= self.requests.fetches.add(name, self.cx.now + life);
+    }
+
+    /// A client's request. A few names go first even if they have long been waiting among many.
+    pub fn fetch(&mut self, names: &[String]) {
+        for name in names.iter().map(|name| NameKey::of(name)) {
+            let goes_first = names.len() <= FEW_WANTS || self.requests.asked_until(name).is_none();
+            self.request(name, REQUEST_LIFE);
+            if goes_first
+                && self.requests.asked_until(name).is_some()
+                && !self.requests.is_wanted(name, self.cx.me)
+            {
+                self.requests.fetches.bring_forward(name);
+                (self.requests.stale, self.requests.client_waits) = (true, true);
+            }
+        }
     }
 
     pub fn redate_fetches(&mut self) {
@@ -89,6 +107,7 @@ impl NamesMut<'_> {
 
     pub fn publish_wants(&mut self) {
         self.requests.fetches.write_new(self.cx);
+        self.requests.stale |= self.requests.stale_at.take_if(|at| self.cx.is_due(*at)).is_some();
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
         if !self.requests.stale || !self.neighbours.is_in_touch() || !self.cx.caught_up() {
             return;
@@ -97,13 +116,18 @@ impl NamesMut<'_> {
         let is_held_up = self.requests.newly_made
             && self.slots.running() == 0
             && self.cx.ledger.wants(self.cx.me).is_none_or(|wants| wants.value.len() <= FEW_WANTS);
-        if !is_held_up && !self.cx.is_due(self.cx.pace.wants.ready_at(false)) {
+        let for_client = self.requests.client_waits && self.cx.is_due(self.requests.rests_until);
+        if !is_held_up && !for_client && !self.cx.is_due(self.cx.pace.wants.ready_at(false)) {
             return;
         }
         (self.requests.stale, self.requests.newly_made) = (false, false);
+        let client_waits = std::mem::take(&mut self.requests.client_waits);
         self.cx.pace.wants.spend(self.cx.now);
         self.prune_ranked();
         let value = self.current_wants();
+        if let Some(at) = self.requests.stale_at {
+            self.cx.wake_at(at);
+        }
         let Requests { too_large, pinned, .. } = &mut self.requests;
         too_large.retain(|name, _| value.binary_search(name).is_ok() || pinned.contains(name));
         self.publish_unmet_pins();
@@ -112,25 +136,35 @@ impl NamesMut<'_> {
             let revision = next_revision(published.map(|wants| wants.revision));
             let wants = Shard::Wants(Shared::new(Wants { revision, value }));
             self.cx.ledger.add(ShardKey::Wants(self.cx.me), wants);
+            if client_waits {
+                self.cx.push_soon();
+            }
         }
     }
 
     fn current_wants(&mut self) -> Vec<NameKey> {
         self.note_missing_inputs();
-        let met = Vec::from_iter(self.requests.fetches.names().filter(|&it| self.is_met(it)));
-        for name in met {
+        let met = Vec::from_iter(self.requests.fetches.names().filter(|it| self.is_met(it.0)));
+        for (name, _) in met {
             self.requests.fetches.remove(name);
         }
         self.requests.fetches.expire(self.cx);
         self.requests.fetched.retain(|_, (_, until)| self.cx.now < *until);
-        // By mission time, so that a restart does not begin the round again.
-        let turn = self.cx.mission_time() / (TURN_BEATS * self.cx.pace.tempo());
-        let is_unmet = |&name: &NameKey| !self.lookup().has_final_copies(name);
-        let fetches = Vec::from_iter(self.requests.fetches.names().filter(is_unmet));
-        let most_inputs = WANTS - fetches.len().min(SURE_WANTS);
+        let (tempo, now) = (self.cx.pace.tempo(), self.cx.now);
+        let trial_ends = now + (TRIAL_BEATS * tempo).max(SHORTEST_TRIAL);
+        let moment =
+            Moment { now, trial_ends, turn: self.cx.mission_time() / (TURN_BEATS * tempo) };
+        let is_unmet = |&(name, _): &(NameKey, _)| !self.lookup().has_final_copies(name);
+        let fetches = BTreeMap::from_iter(self.requests.fetches.names().filter(is_unmet));
+        let ahead = BTreeMap::from_iter(self.inputs_ahead().into_iter().map(|name| (name, ())));
+        // Inputs go first, but the others are sure of a share.
+        let most = self.cx.limits.wants;
+        let most_needed = most - ahead.len().min(most / 8);
+        let most_inputs = most_needed - fetches.len().min(most / 4);
         let recalled = self.recall_displaced();
         let mut missing = std::mem::take(&mut self.requests.missing);
-        let inputs = missing.pick(most_inputs, turn, |name, reader| {
+        let rank = |task| rank_of(self.agenda, task);
+        let mut names = missing.pick(most_inputs, moment, rank, |name, reader| {
             (self.requests.displaced.pack_of(name).is_none() || recalled.contains(&name))
                 && !self.lookup().has_final_copies(name)
                 && (self.agenda.short.contains(&reader.task)
@@ -140,18 +174,23 @@ impl NamesMut<'_> {
                         .next()
                         .is_some())
         });
-        self.requests.missing = missing;
-        let mut names = inputs;
-        names.extend(take_turn(fetches, WANTS - names.len(), turn));
-        names.extend(take_turn(Vec::from_iter(self.inputs_ahead()), WANTS - names.len(), turn));
-        names.sort_unstable();
-        names.dedup();
-        names
+        let requests = &mut *self.requests;
+        requests.missing = missing;
+        names.extend(requests.fetching.pick_among(&fetches, most_needed - names.len(), moment));
+        names.extend(requests.ahead.pick_among(&ahead, most - names.len(), moment));
+        let is_behind = requests.missing.is_behind(&self.agenda.short)
+            || requests.fetching.is_behind()
+            || requests.ahead.is_behind();
+        requests.stale_at = is_behind.then_some(trial_ends);
+        requests.rests_until =
+            now + names.len() as Millis * REST_A_WANT + fetches.len() as Millis / FETCHES_A_MILLI;
+        names.into_iter().collect()
     }
 
     fn note_missing_inputs(&mut self) {
         let mut inputs = 0;
-        for task in self.requests.missing.unnoted(&self.agenda.short, TASKS_A_STEP) {
+        let rank = |task| rank_of(self.agenda, task);
+        for task in self.requests.missing.unnoted(&self.agenda.short, TASKS_A_STEP, rank) {
             if inputs >= INPUTS_A_STEP {
                 self.requests.stale = true;
                 return;

@@ -6,6 +6,7 @@ mod chains;
 mod freight;
 mod haste;
 mod relaying;
+mod sifting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,11 +20,8 @@ use crate::node::signals::Signal;
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
 
-/// The most tasks that one round earmarks for one peer.
-const ROUND_TASKS: usize = 4096;
-
-/// About the most inputs that it looks up for them.
-const ROUND_INPUTS: u32 = 16 * ROUND_TASKS as u32;
+/// About the most inputs that one round looks up for the tasks that it earmarks.
+const ROUND_INPUTS: u32 = 65_536;
 
 /// A chain moves once the peer has the inputs of this many steps, lest it stop there after one.
 const LEAST_STEPS: usize = 8;
@@ -131,12 +129,10 @@ impl WorkMut<'_> {
         if load.slots > 0 {
             let fits =
                 |bytes, offered_by| offered_by == Some(to) || bytes <= load.result_room_bytes;
-            let stuck = self.agenda.misfits.iter().copied().chain(self.requests.blocked_tasks(
-                self.plans,
-                self.agenda,
-                fits,
-            ));
-            self.earmark(&mut earmarks, to, stuck.take(ROUND_TASKS), Millis::MAX);
+            let misfits = self.misfits_for(to);
+            self.earmark(&mut earmarks, to, misfits.into_iter(), Millis::MAX);
+            let blocked = self.requests.blocked_tasks(self.plans, self.agenda, fits).into_iter();
+            self.earmark(&mut earmarks, to, self.sifted(blocked, State::Short, to), Millis::MAX);
         }
         self.earmark_left_behind(&mut earmarks, to);
         if (load.slots > 0 || self.is_dealer(to)) && self.agenda.has_ready() {
@@ -151,7 +147,7 @@ impl WorkMut<'_> {
             for (lane, work) in grants {
                 let is_head = |&task: &TaskId| self.agenda.chains.is_head(task);
                 // A chain that is split waits for a result to come back, so plain tasks go first.
-                let tasks = || lading.tasks(lane).take(ROUND_TASKS);
+                let tasks = || self.sifted(lading.tasks(lane), State::Ready, to);
                 let tasks = tasks().filter(|it| !is_head(it)).chain(tasks().filter(is_head));
                 self.earmark(&mut earmarks, to, tasks, work);
             }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{Chain, Earmarks, ROUND_INPUTS, ROUND_TASKS};
+use super::{Chain, Earmarks, ROUND_INPUTS};
 use crate::ids::{NodeId, TaskId};
 use crate::node::demand::{State, Step};
 use crate::node::directory::Inputs;
@@ -15,6 +15,8 @@ use crate::time::Millis;
 
 /// A round earmarks a chain only as far as this many packs that the peer lacks.
 const PACKS_AHEAD: usize = 12;
+/// And only as far as this many steps.
+const MOST_STEPS: usize = 4096;
 
 impl WorkMut<'_> {
     /// Files the tasks whose duties have changed, and asks for another step if they are too many.
@@ -64,7 +66,7 @@ impl WorkMut<'_> {
     pub(super) fn work_behind(&self, head: TaskId, lane: LaneId, inputs: &mut u32) -> Millis {
         let chains = &self.agenda.chains;
         let (mut open, mut work) = (Vec::from_iter(chains.after(head)), 0);
-        for _ in 0..ROUND_TASKS {
+        for _ in 0..MOST_STEPS {
             let Some(task) = open.pop() else { break };
             work += chains.step(task).filter(|step| step.lane == lane).map_or(0, |step| step.work);
             *inputs += 1;
@@ -82,7 +84,7 @@ impl WorkMut<'_> {
     ) -> Chain {
         let (chains, mut open) = (&self.agenda.chains, VecDeque::from_iter(first));
         let (mut steps, mut lacking) = (Chain::new(), BTreeSet::new());
-        while let Some(task) = open.pop_front().filter(|_| steps.len() < ROUND_TASKS) {
+        while let Some(task) = open.pop_front().filter(|_| steps.len() < MOST_STEPS) {
             // A step is never the probe of a peer that is in trouble.
             let may_go = self.may_go(task, State::Ready, to, &mut 1);
             let Some(packs) = self.input_packs(task, inputs).filter(|_| may_go) else { continue };
