@@ -3,11 +3,16 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use corvid_api::{AsOf, View};
 use corvid_core::node::inspect::{Inspector, Survey, Untraced};
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Api;
 use super::refusal::Result;
+use super::turns::{Lane, Share, Turns};
 use super::view::{self, Answer};
 use crate::handle::on_disk;
 
@@ -112,12 +117,37 @@ impl Api {
                 Ok(Vec::from_iter(keys.into_iter().flat_map(|key| rows(node, key))))
             })
         };
+        let _turn = self.turns.rows.turn_for(keys.len()).await;
         let mut keys = keys.into_iter();
         let mut all = turn(keys.by_ref().take(ROWS_A_TURN).collect()).await?.0;
         while keys.len() > 0 {
             all.answer.extend(turn(keys.by_ref().take(ROWS_A_TURN).collect()).await?.0.answer);
         }
         Ok(all)
+    }
+}
+
+impl Lane {
+    /// Few rows are made at once and take little memory, so they wait for no turn.
+    async fn turn_for(&self, rows: usize) -> Option<OwnedSemaphorePermit> {
+        if rows > ROWS_A_TURN { Some(self.turn().await) } else { None }
+    }
+}
+
+impl Turns {
+    /// Answers with up to so many `rows`. It begins to `make` them only in its turn, and their encoding
+    /// counts against the budget for answers until it is sent.
+    pub async fn listing<T: Serialize>(
+        &self,
+        rows: usize,
+        make: impl Future<Output = Result<T>>,
+    ) -> Result<Response> {
+        let _turn = self.listings.turn_for(rows).await;
+        let mut body = serde_json::to_vec(&make.await?).expect("a view has an encoding");
+        body.shrink_to_fit();
+        let mut share = Share::default();
+        self.answers.grow(&mut share, body.len()).await?;
+        Ok(([(CONTENT_TYPE, "application/json")], share.hold(body)).into_response())
     }
 }
 
@@ -130,4 +160,39 @@ fn dated<T>(
         return Err(view::catching_up());
     }
     Ok(View { answer: look(node)?, as_of: view::as_of(node) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn few_long_listings_are_made_at_once_and_count_until_they_are_sent() {
+        for callers in [8, 80] {
+            let (turns, begun, node) =
+                (Turns::default(), Cell::new(0), tokio::sync::Mutex::new(()));
+            let busy = node.lock().await;
+            let page = async || {
+                begun.set(begun.get() + 1);
+                drop(node.lock().await);
+                Ok("x".repeat(1 << 20))
+            };
+            let mut calls = Box::pin(join_all((0..callers).map(|_| turns.listing(10_000, page()))));
+            assert!(tokio::task::unconstrained(&mut calls).now_or_never().is_none());
+            assert_eq!(begun.get(), 4);
+            assert!(turns.listing(1, async { Ok(()) }).await.is_ok());
+            drop(busy);
+            let unsent = calls.await;
+            assert!(
+                unsent.iter().all(Result::is_ok) && turns.answers.try_take(127 << 20).is_none()
+            );
+            drop(unsent);
+            assert!(turns.answers.try_take(127 << 20).is_some());
+        }
+    }
 }

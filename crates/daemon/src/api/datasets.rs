@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use corvid_api::{
     Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SavedElsewhere, SoleKeeper,
     TeamPacks, ThirdCopies, Unsaved, View, ViewQuery, words,
@@ -16,6 +17,7 @@ use corvid_core::node::inspect::{Catalog, Filter, Inspector, Shortfalls, Trail};
 
 use super::Api;
 use super::extract::{self, Posted, Query};
+use super::refusal::Result;
 use super::view::{self, Answer};
 
 const KEEPERS_NAMED: usize = 5;
@@ -25,8 +27,12 @@ const KEEPERS_NAMED: usize = 5;
 pub async fn datasets(
     State(api): State<Api>,
     Query(query): Query<DatasetsQuery>,
-) -> Answer<Page<Dataset>> {
+) -> Result<Response> {
     let limit = extract::page_size(query.limit)?;
+    api.turns.listing(limit, page(&api, query, limit)).await
+}
+
+async fn page(api: &Api, query: DatasetsQuery, limit: usize) -> Result<View<Page<Dataset>>> {
     let attributes = extract::attributes(query.attributes.as_deref())?;
     let since = query.since_s.map(|it| extract::millis("since_s", it)).transpose()?;
     let before = query.before_s.map(|it| extract::millis("before_s", it)).transpose()?;
@@ -43,17 +49,14 @@ pub async fn datasets(
         let found = node.datasets_in(&name, &filter).into_iter();
         Vec::from_iter(found.map(|dataset| view::dataset(node, &dataset)))
     };
-    Ok(Json(api.rows(query.stale, names, rows).await?.into_page(next)))
+    Ok(api.rows(query.stale, names, rows).await?.into_page(next))
 }
 
 /// Look datasets up by name
 ///
 /// For each name, all the bytes on this node that it is bound to: none, one, or more if flagged.
 #[utoipa::path(post, path = "/v1/datasets/lookup", request_body = Lookup, responses((status = 200, body = View<Vec<Binding>>)))]
-pub async fn lookup(
-    State(api): State<Api>,
-    Posted(lookup): Posted<Lookup>,
-) -> Answer<Vec<Binding>> {
+pub async fn lookup(State(api): State<Api>, Posted(lookup): Posted<Lookup>) -> Result<Response> {
     extract::check_names(&lookup.names)?;
     let binding = |node: &Inspector, name: String| {
         let datasets: Vec<_> =
@@ -61,7 +64,7 @@ pub async fn lookup(
         let elsewhere = datasets.is_empty().then(|| elsewhere(node, &name)).flatten();
         [Binding { name, datasets, elsewhere }]
     };
-    Ok(Json(api.rows(lookup.stale, lookup.names, binding).await?))
+    api.turns.listing(lookup.names.len(), api.rows(lookup.stale, lookup.names, binding)).await
 }
 
 fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {

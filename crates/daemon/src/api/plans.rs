@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use corvid_api::{
     AsOf, Code, Counts, Failure, Flag, FlagsQuery, Holding, LatestQuery, NameQuery, Page,
     PlanStatus, PlansQuery, Selected, Selection, Side, Stuck, Switch, Task, TasksQuery, Varying,
@@ -237,14 +238,23 @@ pub async fn tasks(
     State(api): State<Api>,
     dialect: extract::Dialect,
     Query(query): Query<TasksQuery>,
-) -> Answer<Page<Task>> {
+) -> Result<Response> {
     let limit = extract::page_size(query.limit)?;
+    api.turns.listing(limit, page_of_tasks(&api, dialect, query, limit)).await
+}
+
+async fn page_of_tasks(
+    api: &Api,
+    dialect: extract::Dialect,
+    query: TasksQuery,
+    limit: usize,
+) -> Result<View<Page<Task>>> {
     let after = query.after.as_deref().unwrap_or("0");
     let (revision, from) = after.split_once(':').map_or((None, after), |(id, it)| (Some(id), it));
     let flawed = || invalid("after must be the `next` of an earlier page");
     let revision = revision.map(|id| PlanId::parse(id).ok_or_else(flawed)).transpose()?;
     let from: u32 = from.parse().map_err(|_| flawed())?;
-    let filter = task_filter(&api, &query)?;
+    let filter = task_filter(api, &query)?;
     let (TaskFilter { stage, holder, stuck, .. }, TasksQuery { plan, latest, stale, .. }) =
         (filter.clone(), query);
     let scope = api.scope(LatestQuery { plan, latest, stale }).await?;
@@ -277,7 +287,7 @@ pub async fn tasks(
         let task = node.task(task).filter(|task| filter.admits(task.stage, task.holder));
         task.map(|task| dialect.task(view::task(node, task, replaced)))
     };
-    Ok(Json(api.rows(stale, tasks, row).await?.into_page(next)))
+    Ok(api.rows(stale, tasks, row).await?.into_page(next))
 }
 
 /// Count the tasks that a listing would give on all its pages, and name them for an order

@@ -32,6 +32,10 @@ pub struct Turns {
     pub reads: Lane,
     /// For large plans, and views that hold as much.
     pub bulk: Lane,
+    /// For a long listing, from its search until it is encoded.
+    pub listings: Lane,
+    /// For rows that take several turns on the node's thread.
+    pub rows: Lane,
     pub small_plans: Lane,
     pub plan_threads: Lane,
     pub view_threads: Lane,
@@ -48,6 +52,8 @@ impl Default for Turns {
             puts: Lane::new(LARGE_CALLS),
             reads: Lane::new(LARGE_CALLS),
             bulk: Lane::new(LARGE_CALLS),
+            listings: Lane::new(LARGE_CALLS),
+            rows: Lane::new(LARGE_CALLS),
             small_plans: Lane::new(SMALL_PLAN_CALLS),
             plan_threads: Lane::new(PLAN_THREADS),
             view_threads: Lane::new(VIEW_THREADS),
