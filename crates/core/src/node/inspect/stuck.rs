@@ -3,7 +3,11 @@
 
 mod barred;
 mod cycles;
+mod places;
 
+use std::collections::BTreeMap;
+
+use self::places::Places;
 use super::PlanState;
 use crate::ids::{NameKey, TaskId};
 use crate::node::context::Stage;
@@ -63,6 +67,9 @@ impl Fate {
 struct Trace<'a> {
     states: Vec<&'a PlanState>,
     plans: Vec<&'a Plan>,
+    places: Places,
+    /// The tasks that are tied to each.
+    tied: BTreeMap<TaskId, Vec<Spot>>,
     fates: Vec<Vec<Fate>>,
     obstacles: Vec<Obstacle>,
     /// The tasks whose readers have yet to be looked at.
@@ -93,13 +100,22 @@ impl PlanState {
 
     fn trace(&self, has_stopped: fn(Stage) -> bool) -> Option<Trace<'_>> {
         let states = Vec::from_iter([self].into_iter().chain(&self.suppliers));
-        let plans = states.iter().map(|it| it.definition.as_deref()).collect::<Option<_>>()?;
+        let plans: Vec<_> =
+            states.iter().map(|it| it.definition.as_deref()).collect::<Option<_>>()?;
+        let places = Places::new(states.iter().map(|it| it.id).zip(plans.iter().copied()));
+        let mut tied = BTreeMap::<_, Vec<_>>::new();
+        for (at, state) in states.iter().enumerate() {
+            for (&input, readers) in &state.tied {
+                tied.entry(input).or_default().extend(readers.iter().map(|&reader| (at, reader)));
+            }
+        }
         let fates = Vec::from_iter(states.iter().map(|state| state.fates(has_stopped)));
         let mut ended = Vec::new();
         for (at, fates) in fates.iter().enumerate() {
             ended.extend((0..).zip(fates).filter(|it| it.1.has_ended()).map(|it| (at, it.0)));
         }
-        let mut trace = Trace { states, plans, fates, obstacles: self.barred.clone(), ended };
+        let mut trace =
+            Trace { states, plans, places, tied, fates, obstacles: self.barred.clone(), ended };
         for (place, obstacle) in (0..).zip(&self.barred) {
             trace.bar_readers(obstacle, place);
         }
@@ -160,7 +176,7 @@ impl Trace<'_> {
     }
 
     fn bar_readers(&mut self, Obstacle { name, bar }: &Obstacle, place: u32) {
-        for at in 0..self.plans.len() {
+        for at in self.places.readers(name) {
             let (plan, state) = (self.plans[at], self.states[at]);
             // A task reads its own plan's result, whatever else has the name.
             if matches!(bar, Bar::Deleted | Bar::Gone) || plan.producer(name).is_none() {
@@ -175,10 +191,10 @@ impl Trace<'_> {
     fn bar_ties_to_skipped(&mut self) {
         for (at, state) in self.states.clone().into_iter().enumerate() {
             for (input, readers) in &state.tied {
-                let has_skipped = |it: &&PlanState| {
-                    it.id == input.plan && it.stages(input.alone()).all(|it| it.1 == Stage::Skipped)
+                let has_skipped = |&at: &usize| {
+                    self.states[at].stages(input.alone()).all(|it| it.1 == Stage::Skipped)
                 };
-                let Some(maker) = self.states.iter().position(has_skipped) else { continue };
+                let Some(maker) = self.places.of(input.plan).filter(has_skipped) else { continue };
                 let place = self.obstacles.len() as u32;
                 self.obstacles.push(self.as_obstacle((maker, input.index), Bar::Skipped));
                 for &reader in readers {
@@ -213,11 +229,11 @@ impl Trace<'_> {
         let is_saved = self.fate((maker, task)) == Fate::Unwitnessed;
         // Readers that are not tied to it do without it.
         let is_skipped = self.states[maker].has_skip(task);
-        for at in 0..self.plans.len() {
+        for reader in self.tied.remove(&id).into_iter().flatten() {
+            self.stick(reader, place);
+        }
+        for at in self.places.readers(&name) {
             let (plan, state) = (self.plans[at], self.states[at]);
-            for &reader in state.tied.get(&id).into_iter().flatten() {
-                self.stick((at, reader), place);
-            }
             // A task reads its own plan's result, and without one any other plan's.
             if !is_skipped && (at == maker || none_will && makers.iter().all(|it| it.0 != at)) {
                 plan.consumers(&name, |readers, _| {
@@ -234,6 +250,7 @@ impl Trace<'_> {
     }
 
     fn makers(&self, name: &str) -> impl Iterator<Item = Spot> {
-        self.plans.iter().enumerate().filter_map(|(at, plan)| Some((at, plan.producer(name)?)))
+        let places = self.places.makers(name).into_iter();
+        places.filter_map(|at| Some((at, self.plans[at].producer(name)?)))
     }
 }

@@ -88,19 +88,9 @@ impl Trace<'_> {
 
     /// Mostly there are none, and then no task is looked at.
     fn plans_in_cycles(&self) -> Vec<usize> {
-        let is_open = |&at: &usize| self.fates[at].contains(&Fate::Hopeful);
-        let open = Vec::from_iter((0..self.plans.len()).filter(is_open));
-        let pairs = open.iter().flat_map(|&reader| open.iter().map(move |&maker| (reader, maker)));
-        let mut reads = Vec::from_iter(
-            pairs.filter(|&(a, b)| a != b && self.plans[a].may_read_from(self.plans[b])),
-        );
-        loop {
-            let (mut readers, count) = (Vec::from_iter(reads.iter().map(|it| it.0)), reads.len());
-            readers.dedup();
-            reads.retain(|(_, maker)| readers.binary_search(maker).is_ok());
-            if reads.len() == count {
-                return readers;
-            }
-        }
+        let is_open = Vec::from_iter(self.fates.iter().map(|it| it.contains(&Fate::Hopeful)));
+        self.places.in_cycles(&self.plans, |reader, maker| {
+            is_open[reader] && is_open[maker] && self.plans[reader].may_read_from(self.plans[maker])
+        })
     }
 }
