@@ -5,6 +5,7 @@ mod followers;
 mod named;
 mod orders;
 mod times;
+mod turns;
 
 use std::collections::BTreeMap;
 

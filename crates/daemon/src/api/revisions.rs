@@ -1,7 +1,7 @@
 //! Correcting a plan, and following its corrections.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use axum::Json;
 use axum::body::Body;
@@ -12,6 +12,7 @@ use corvid_api::{
 };
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::ledger::runs::ranges_of;
+use corvid_core::node::Node;
 use corvid_core::node::inspect::{Inspector, Kin, Latest};
 use corvid_core::plan::{self, Fork, Plan};
 
@@ -63,8 +64,8 @@ async fn take_file(
     let (file, _, _room) = api.read_plan(file, body).await?;
     // Two revisions that were drafted from one state would be a fork.
     let _turn = api.revising.lock().await;
-    let take = move |node: &Inspector| Ok((kin(node, &plan, Some(&file))?, file));
-    let drafted = api.study(false, take, |(kin, file), _| kin.revise(&file)).await?.answer;
+    let (kin, file) = api.kin_to_revise(plan, file).await?;
+    let drafted = api.study(false, |_| Ok(()), move |(), _| kin.revise(&file)).await?.answer;
     let plan::Revised { plan, kept, to_run, dropped, followers, mut warnings } =
         drafted.map_err(invalid)?;
     let mut revision = None;
@@ -89,7 +90,7 @@ pub async fn revisions(
     State(api): State<Api>,
     Query(PlanQuery { plan, stale }): Query<PlanQuery>,
 ) -> Answer<Revisions> {
-    let take = move |node: &Inspector| kin(node, &plan, None);
+    let take = move |node: &Inspector| kin(node, &plan);
     let find = |kin: Kin, _: &_| (kin.first, kin.latest_by_plan(), kin.revisions);
     let (first, latest, revisions) = api.study(stale, take, find).await?.answer;
     let mut latest = latest?;
@@ -154,6 +155,28 @@ pub async fn latest(State(api): State<Api>, Query(query): Query<NameQuery>) -> A
 }
 
 impl Api {
+    /// The node goes on between the turns of the search. The file is given back.
+    async fn kin_to_revise(&self, plan: String, file: Plan) -> Result<(Kin, Plan)> {
+        // A table goes through all its names when it is first outlined.
+        let outline = move || {
+            file.inputs_outline();
+            file
+        };
+        let file = self.turns.plan_threads.run(u64::MAX, outline).await;
+        let begin = move |node: &Inspector| {
+            let search = node.kin_to_revise(view::defined_plan(node, &plan)?.0.id, &file);
+            Ok((search.ok_or_else(|| absent(&plan))?, file))
+        };
+        let (mut search, mut file) = self.view(false, begin).await?.0.answer;
+        loop {
+            let turn = move |node: &Node, now| (search.take_turn(&node.inspect(now), &file), file);
+            (search, file) = match self.handle.peek(turn).await? {
+                (ControlFlow::Break(kin), file) => return Ok((kin, file)),
+                (ControlFlow::Continue(search), file) => (search, file),
+            };
+        }
+    }
+
     /// Refuses tasks that nothing is known to replace, and that are out of date all the same.
     async fn check_up_to_date(
         &self,
@@ -259,8 +282,8 @@ pub fn shares(mut latest: Vec<Latest>) -> Vec<(String, Selection)> {
     latest.chunk_by(|a, b| a.task.plan == b.task.plan).map(share).collect()
 }
 
-fn kin(node: &Inspector, plan: &str, file: Option<&Plan>) -> Result<Kin> {
-    node.kin(view::defined_plan(node, plan)?.0.id, file).ok_or_else(|| absent(plan))
+fn kin(node: &Inspector, plan: &str) -> Result<Kin> {
+    node.kin(view::defined_plan(node, plan)?.0.id, None).ok_or_else(|| absent(plan))
 }
 
 pub fn absent(plan: &str) -> Refused {

@@ -5,7 +5,7 @@ mod gone;
 mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
@@ -33,7 +33,7 @@ pub struct Kin {
     pub revisions: Vec<PlanId>,
     next_number: u32,
     states: Vec<PlanState>,
-    gone: Vec<(TaskId, Health)>,
+    gone: gone::Search,
     /// If the snapshot is for a revision.
     taint: Option<Arc<Taint>>,
     witnesses: Vec<NodeId>,
@@ -43,6 +43,19 @@ pub struct Kin {
     now: Millis,
     /// Whether `now` is beyond doubt.
     clock: Result<(), Refusal>,
+}
+
+/// A [`Kin`] that has yet to learn which results are deleted.
+pub struct KinSearch(Kin);
+
+impl KinSearch {
+    /// Takes the file that the search was begun for.
+    pub fn take_turn(mut self, node: &Inspector, file: &Plan) -> ControlFlow<Kin, Self> {
+        match self.0.gone.take_turn(node, file) {
+            true => ControlFlow::Break(self.0),
+            false => ControlFlow::Continue(self),
+        }
+    }
 }
 
 /// The task that now stands for a name in a plan's file.
@@ -81,7 +94,19 @@ impl Inspector<'_> {
 
     /// `plan` may be a revision. With a corrected `file`, it has all that is needed to revise the plan.
     pub fn kin(&self, plan: PlanId, file: Option<&Plan>) -> Option<Kin> {
-        self.search_kin(plan, &[], file, file.is_some())
+        let Some(file) = file else { return self.search_kin(plan, &[], None, false) };
+        let mut search = self.kin_to_revise(plan, file)?;
+        loop {
+            match search.take_turn(self, file) {
+                ControlFlow::Break(kin) => return Some(kin),
+                ControlFlow::Continue(rest) => search = rest,
+            }
+        }
+    }
+
+    /// The same with a file, for a driver that lets the node go on between turns.
+    pub fn kin_to_revise(&self, plan: PlanId, file: &Plan) -> Option<KinSearch> {
+        self.search_kin(plan, &[], Some(file), true).map(KinSearch)
     }
 
     /// It has all that is needed to redo tasks of the plan, reading from the `earlier` redos.
@@ -152,7 +177,7 @@ impl Inspector<'_> {
             }
             Some(state)
         };
-        let gone = file.map_or_else(Vec::new, |file| self.gone_of(&found, file));
+        let gone = file.map(|_| gone::Search::new(self, found.iter().copied())).unwrap_or_default();
         Some(Kin {
             first,
             revisions,
@@ -304,12 +329,13 @@ impl Kin {
 
     /// Takes the file that the snapshot was made for.
     pub fn revise(&self, file: &Plan) -> Result<Revised, PlanError> {
+        let gone = self.gone.findings();
         let relative = |(state, plan): (&PlanState, &Arc<Plan>)| Relative {
             id: state.id,
             plan: plan.clone(),
             homes: state.homes.iter().copied().filter(|&it| self.fleet.contains(it)).collect(),
             begins: state.header.submitted,
-            health: health(state, &self.gone, self.taint.as_deref()),
+            health: health(state, &gone, self.taint.as_deref()),
             amended: amendments(state),
         };
         let repeat = self.repeat_of(file)?;

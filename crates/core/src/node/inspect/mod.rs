@@ -41,7 +41,7 @@ pub use self::editions::{EditionList, EditionReport};
 pub use self::elsewhere::Trail;
 pub use self::expectations::{Expectation, Inquiry, Outlook};
 pub use self::flags::{Side, flagged_names};
-pub use self::kin::{Ancestry, Kin, Latest};
+pub use self::kin::{Ancestry, Kin, KinSearch, Latest};
 pub use self::lacks::Lack;
 pub use self::losses::Shortfalls;
 pub use self::mail::Correspondence;
