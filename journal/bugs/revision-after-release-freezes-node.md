@@ -6,7 +6,7 @@
 
 **Cause.** The search for deleted results spelled out every input of every task in one step, and asked the disk about each. The draft kept all former names twice, and counted only at its end.
 
-**Fix.** The search keeps its lists between turns of about 2,000 questions. It looks at a block's shared inputs once, and remembers answers. The draft asks the first plan for former names, and stops as it passes the limit.
+**Fix.** The search, and that for the plans which made deleted inputs, keep their lists between turns of about 2,000 questions. They look at a block's shared inputs once, and remember answers. The draft asks the first plan for former names, and stops as it passes the limit.
 
 **Test.** `the_turns_of_a_revision_follow_its_tasks_and_not_their_shared_inputs`, in crates/core/tests/nodes/revisions/turns.rs, and the script.
 

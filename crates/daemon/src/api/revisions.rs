@@ -12,8 +12,7 @@ use corvid_api::{
 };
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::ledger::runs::ranges_of;
-use corvid_core::node::Node;
-use corvid_core::node::inspect::{Inspector, Kin, Latest};
+use corvid_core::node::inspect::{Inspector, Kin, KinSearch, Latest};
 use corvid_core::plan::{self, Fork, Plan};
 
 use super::authors::Author;
@@ -162,18 +161,18 @@ impl Api {
             file.inputs_outline();
             file
         };
-        let file = self.turns.plan_threads.run(u64::MAX, outline).await;
-        let begin = move |node: &Inspector| {
-            let search = node.kin_to_revise(view::defined_plan(node, &plan)?.0.id, &file);
-            Ok((search.ok_or_else(|| absent(&plan))?, file))
-        };
-        let (mut search, mut file) = self.view(false, begin).await?.0.answer;
+        let (mut file, asked) =
+            (self.turns.plan_threads.run(u64::MAX, outline).await, plan.clone());
+        let begin =
+            move |node: &Inspector| Ok(KinSearch::new(view::defined_plan(node, &asked)?.0.id));
+        let mut search = self.view(false, begin).await?.0.answer;
         loop {
-            let turn = move |node: &Node, now| (search.take_turn(&node.inspect(now), &file), file);
-            (search, file) = match self.handle.peek(turn).await? {
-                (ControlFlow::Break(kin), file) => return Ok((kin, file)),
-                (ControlFlow::Continue(search), file) => (search, file),
-            };
+            let turn = move |node: &Inspector| (search.take_turn(node, &file), search, file);
+            let found;
+            (found, search, file) = self.inspect(turn).await?;
+            if let ControlFlow::Break(kin) = found {
+                return Ok((kin.ok_or_else(|| absent(&plan))?, file));
+            }
         }
     }
 

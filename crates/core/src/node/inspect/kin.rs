@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod gone;
+mod makers;
 mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,9 +10,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
-use rustc_hash::FxHashMap;
 
 pub use self::ancestry::Ancestry;
+use self::makers::Makers;
 use super::{Inspector, PlanState, Taint};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
@@ -45,15 +46,32 @@ pub struct Kin {
     clock: Result<(), Refusal>,
 }
 
-/// A [`Kin`] that has yet to learn which results are deleted.
-pub struct KinSearch(Kin);
+/// The search for the [`Kin`] that a revision needs, for a driver that lets the node go on between turns.
+pub struct KinSearch {
+    plan: PlanId,
+    makers: Makers,
+    /// It has yet to learn which results are deleted.
+    kin: Option<Kin>,
+}
 
 impl KinSearch {
-    /// Takes the file that the search was begun for.
-    pub fn take_turn(mut self, node: &Inspector, file: &Plan) -> ControlFlow<Kin, Self> {
-        match self.0.gone.take_turn(node, file) {
-            true => ControlFlow::Break(self.0),
-            false => ControlFlow::Continue(self),
+    pub fn new(plan: PlanId) -> Self {
+        Self { plan, makers: Makers::default(), kin: None }
+    }
+
+    /// Every turn takes the same file. It ends as [`Inspector::kin`] does.
+    pub fn take_turn(&mut self, node: &Inspector, file: &Plan) -> ControlFlow<Option<Kin>> {
+        if self.kin.is_none() {
+            self.makers.take_turn(node, file);
+            if self.makers.is_over() {
+                self.kin = node.search_kin(self.plan, &[], Some((file, &mut self.makers)), true);
+            }
+        }
+        match self.makers.is_over()
+            && self.kin.as_mut().is_none_or(|it| it.gone.take_turn(node, file))
+        {
+            true => ControlFlow::Break(self.kin.take()),
+            false => ControlFlow::Continue(()),
         }
     }
 }
@@ -95,18 +113,12 @@ impl Inspector<'_> {
     /// `plan` may be a revision. With a corrected `file`, it has all that is needed to revise the plan.
     pub fn kin(&self, plan: PlanId, file: Option<&Plan>) -> Option<Kin> {
         let Some(file) = file else { return self.search_kin(plan, &[], None, false) };
-        let mut search = self.kin_to_revise(plan, file)?;
+        let mut search = KinSearch::new(plan);
         loop {
-            match search.take_turn(self, file) {
-                ControlFlow::Break(kin) => return Some(kin),
-                ControlFlow::Continue(rest) => search = rest,
+            if let ControlFlow::Break(kin) = search.take_turn(self, file) {
+                return kin;
             }
         }
-    }
-
-    /// The same with a file, for a driver that lets the node go on between turns.
-    pub fn kin_to_revise(&self, plan: PlanId, file: &Plan) -> Option<KinSearch> {
-        self.search_kin(plan, &[], Some(file), true).map(KinSearch)
     }
 
     /// It has all that is needed to redo tasks of the plan, reading from the `earlier` redos.
@@ -114,13 +126,15 @@ impl Inspector<'_> {
         self.search_kin(plan, earlier, None, true)
     }
 
+    /// `None` too while the search for a revision's `Makers` needs more turns.
     fn search_kin(
         &self,
         plan: PlanId,
         also: &[PlanId],
-        file: Option<&Plan>,
+        mut revising: Option<(&Plan, &mut Makers)>,
         with_inputs: bool,
     ) -> Option<Kin> {
+        let file = revising.as_ref().map(|it| it.0);
         let plans = &self.node.plans;
         let first = self.plan(plan).map(|_| plans.first_of(plan))?;
         let (revisions, next_number) = plans.series(first, Series::Revisions);
@@ -132,15 +146,15 @@ impl Inspector<'_> {
             open.extend(plans.makers_under(file.outputs_outline().prefixes()));
             others = self.possible_readers(first);
         }
-        let (mut found, mut can_be_had) = (BTreeSet::new(), FxHashMap::default());
+        let mut found = BTreeSet::new();
         // Those whose inputs a revision may have to make again.
-        let mut unsupplied = Vec::from_iter(file);
+        let mut unsupplied = Vec::from_iter(file.map(|_| None));
         // Those that may have to make them, and the oldest plan whose readers have been among the `others`.
         let (mut makers, mut oldest) = (BTreeSet::from([first]), first);
         loop {
             let Some(id) = open.pop() else {
-                if let Some(reader) = unsupplied.pop() {
-                    open.extend(self.makers_of_deleted_inputs(reader, &makers, &mut can_be_had));
+                if let Some((reader, (file, search))) = unsupplied.pop().zip(revising.as_mut()) {
+                    open.extend(search.of(self, file, reader, &makers));
                     makers.extend(&open);
                     continue;
                 }
@@ -158,12 +172,15 @@ impl Inspector<'_> {
                 .plan(id)
                 .filter(|it| id == first || it.def().edition().is_none() && !plans.is_outvoted(id));
             let Some(plan) = plan.filter(|_| found.insert(id)) else { continue };
-            unsupplied.extend(file.map(|_| &**plan));
+            unsupplied.extend(file.map(|_| Some(id)));
             open.extend(plans.next_of_kin(id));
             if with_inputs {
                 open.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
             }
             open.extend(take_readers(&mut others, plan));
+        }
+        if revising.is_some_and(|(_, search)| !search.is_over()) {
+            return None;
         }
         let defined = |id| {
             let mut state = self.plan_state(id)?;

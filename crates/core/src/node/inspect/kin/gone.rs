@@ -198,67 +198,13 @@ impl Search {
 }
 
 impl Inspector<'_> {
-    fn may_any_be_gone(&self) -> bool {
+    pub(super) fn may_any_be_gone(&self) -> bool {
         !self.node.storage.releases().known.is_empty()
             || !self.node.lookup().names_nowhere().is_empty()
     }
 
-    /// The plans beyond those `known` that could make deleted inputs of the reader again.
-    pub(super) fn makers_of_deleted_inputs(
-        &self,
-        reader: &Plan,
-        known: &BTreeSet<PlanId>,
-        can_be_had: &mut FxHashMap<String, bool>,
-    ) -> BTreeSet<PlanId> {
-        let (plans, mut makers) = (&self.node.plans, BTreeSet::new());
-        let others = || plans.makers_under(reader.inputs_outline().prefixes());
-        if !self.may_any_be_gone() || others().iter().all(|id| known.contains(id)) {
-            return makers;
-        }
-        let new_inputs = |task| {
-            let is_first = reader.block(task).tasks.start == task;
-            let runs = reader.input_runs(task).into_iter().filter(move |it| is_first || !it.1);
-            runs.flat_map(|it| it.0).map(move |position| reader.input(task, position))
-        };
-        for input in (0..reader.task_count()).flat_map(new_inputs) {
-            let is_news = |id: &PlanId| !known.contains(id) && !makers.contains(id);
-            if let Some(maker) = plans.producer_of(&input).map(|it| it.plan).filter(is_news)
-                && self.is_deleted(&input, Self::is_taken_for_released)
-                && self.can_be_had(input, can_be_had)
-            {
-                makers.insert(maker);
-            }
-        }
-        makers
-    }
-
-    /// Whether the name is not deleted, or can be made of such. `known` remembers the answers.
-    fn can_be_had(&self, name: String, known: &mut FxHashMap<String, bool>) -> bool {
-        let mut path = vec![(name.clone(), vec![name])];
-        while let Some((_, inputs)) = path.last_mut() {
-            let Some(input) = inputs.pop() else {
-                path.pop();
-                continue;
-            };
-            let is_there =
-                || !self.is_deleted(&input, Self::may_be_released) || self.is_void(&input);
-            let maker = self.node.plans.producer_of(&input).filter(|_| !known.contains_key(&input));
-            if known.get(&input).copied().unwrap_or_else(is_there) {
-                known.insert(input, true);
-            } else if let Some((task, plan)) = maker.and_then(|it| Some((it, self.plan(it.plan)?)))
-            {
-                known.insert(input.clone(), true);
-                path.push((input, plan.inputs(task.index)));
-            } else {
-                known.extend(path.into_iter().map(|(name, _)| (name, false)));
-                return false;
-            }
-        }
-        true
-    }
-
     /// Whether no node has it, or it `is_released` and nothing keeps its last copies.
-    fn is_deleted(&self, name: &str, is_released: fn(&Self, &str) -> bool) -> bool {
+    pub(super) fn is_deleted(&self, name: &str, is_released: fn(&Self, &str) -> bool) -> bool {
         self.node.lookup().is_nowhere(name)
             || is_released(self, name)
                 && self.copies(name).iter().all(|it| it.released)
