@@ -13,3 +13,6 @@
 **Cost.** About 150 bytes of memory for each result in doubt. Checks take all slots that no urgent work needs.
 
 **Wrong guess.** Counting a check's five minutes of patience from when it left the queue gave two checks in six minutes on a busy fleet, and 321 flags for 39 wrong results.
+
+**The script needs 220 checks a real second.** A debug build on a machine with three times more work than cores made about 120, and 13,299 were flagged.
+With the script's clock at 150 times real speed in place of 400, the same build had checked all after nine hours, and flagged none. Checks are not handed to the driver ahead, as brief jobs are.

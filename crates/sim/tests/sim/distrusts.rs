@@ -280,3 +280,16 @@ fn a_pardon_of_one_node_does_not_have_another_s_results_checked_again() -> Outco
     assert_eq!(audited(world).check_slot_s, 5.0);
     Ok(())
 }
+
+/// As in seed 2046000029.
+#[test]
+fn a_second_run_goes_to_a_distrusted_host_sooner_than_to_a_dead_one() -> Outcome {
+    let keys = "nodes = ['rover-{1..3}']\nnear = 'rover-3'\noutput_size = '1 kB'\nverify = true";
+    let mut world = linked(later(script(), "3 sol", "p", &tasks("t", 1, "1h", keys)));
+    distrust(&mut world, LANDER, BAD)?;
+    world.run_until(HOUR)?;
+    world.inject(NodeId(1), FaultKind::Destroy);
+    world.run_until(3 * SOL + HOUR)?;
+    assert!(world.audit().is_final("t/1"), "it ran on {:?}", world.audit().runners("t/1"));
+    Ok(())
+}

@@ -70,6 +70,9 @@ impl WorkMut<'_> {
         let others = (self.cx.hosts(demand))
             .filter(|&host| host != self.cx.me && !self.has_had_turn(host, block, cell))
             .filter(|&host| !(will_run && self.cx.suspects.is_gone(host)));
+        // A faulty host comes last, but not after one that is missed.
+        let is_faulty = |host| self.work.checks.is_faulty(host);
+        let has_faulty = self.cx.hosts(demand).any(is_faulty);
         let summary = self.summary();
         let order = |&host: &NodeId| {
             let peer = self.neighbours.peers.get(&host).filter(|peer| peer.load.is_some());
@@ -81,7 +84,7 @@ impl WorkMut<'_> {
             // Each takes the next after itself, so that all are tried in turn.
             let turn = (host < self.cx.me, host);
             (
-                self.work.checks.is_faulty(host),
+                is_faulty(host) || has_faulty && self.cx.suspects.is_suspect(host),
                 has_kind != Some(true),
                 has_kind.is_some(),
                 self.cx.absences.is_overdue(host),
