@@ -86,6 +86,9 @@ A user sees a sound task read `failed` after one long storm, and must `retry` it
 
 **Likely fix.** Let an unknown clock count as young, at least until another node has told of its clocks. Trace the first run before that.
 
+**It has no failing test now.** The seed stopped meeting it when spot checks changed, which moves its timing and not this code. A staged sole host that crashed every 20 to 70 seconds for nine hours,
+linked at every start, at some or only at the first, finished its task in all 24 variants.
+
 ## Both rounds of runs are lost
 
 ```sh

@@ -15,3 +15,5 @@ had 20 of 40 tasks accepted in six hours, where it has all 40 now. And the stuck
 and no other node may run it. So every node sees the same, and must accept X in both or in neither. Neither means that one disturbed run fails a task for good, though the same bytes would have been accepted without it.
 
 **Test.** `known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_flagged_task`, in crates/sim/tests/sim/checks.rs. Of 40 tasks, 14 show it.
+
+Seed 2046000012 fails with the same words, for tasks whose only host has a stuck bit and is distrusted. It was not traced.

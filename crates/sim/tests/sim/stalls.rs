@@ -439,8 +439,8 @@ fn known_issue_a_lander_without_slots_hands_every_task_on() {
     Case::new(3_035_060_162).run().unwrap();
 }
 
+/// The known issue is not fixed, but this seed no longer meets it.
 #[test]
-#[should_panic(expected = "gather/0/1/2 has its inputs, but no saved result")]
-fn known_issue_a_retrial_is_not_spent_in_minutes() {
+fn a_retrial_is_not_spent_in_minutes() {
     Case::new(2_045_060_141).run().unwrap();
 }
