@@ -174,7 +174,8 @@ function disk(node) {
     meter(bytes, whole, tone),
     `${used} of ${size(whole)}${runway}`,
     node.wakes_in_s > 0 && h("span.badge", "asleep"),
-    node.store && h("span.badge", node.store === "off_disk" ? "on a spare store" : "store left over"),
+    node.store &&
+      h("span.badge", node.store === "off_disk" ? "on a spare store" : "store left over"),
     node.short_of_links && h("span.badge", "short of links"),
     node.slots > 0 && node.lacking?.map((kind) => h("span.badge", "lacks ", named(kind))),
   );

@@ -16,17 +16,7 @@ import {
   tile,
 } from "../parts.js";
 import { href } from "../route.js";
-import {
-  RETRIABLE,
-  count,
-  digits,
-  due,
-  heard,
-  size,
-  span,
-  sum,
-  undetected,
-} from "../words.js";
+import { RETRIABLE, count, digits, due, heard, size, span, sum, undetected } from "../words.js";
 
 export async function plansView(source, { after }) {
   const [plans, nodes, unsaved, flags] = await Promise.all([
