@@ -10,4 +10,7 @@
 
 **Tests.** `a_large_put_is_synced_in_steps` and `a_large_output_is_synced_in_steps`, in crates/corvid/tests/stuck_sync/large_items.rs.
 
-**Cost.** A large put or output waits for a sync every 4 MiB, and takes no bytes meanwhile.
+The slowest cancel now takes 0.7 s. It takes 2.4 s beside 40 puts of 15 MB at once, and 1.6 s beside a synthetic output of 600 MB.
+
+**Cost.** At first a put waited for each sync, and 800 MB took 3.7 to 3.8 s where they had taken 2.0 to 2.5. Now one step syncs while the next arrives, and they take 1.8 to 2.1 s against 1.5 to 2.0.
+Those are three alternating runs each, on a busy machine. An output still waits for each of its syncs, which was not timed.

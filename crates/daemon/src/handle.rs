@@ -14,6 +14,7 @@ use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Stager, Store, Writ
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
+use tokio::task::JoinSet;
 
 use crate::clock::Clock;
 use crate::counters::Counters;
@@ -168,12 +169,14 @@ impl Handle {
     ) -> Result<StagedBytes, StageError<E>> {
         let mut stager = self.store().stager();
         let mut body = std::pin::pin!(body);
-        let mut total = 0;
+        let (mut total, mut syncing) = (0, JoinSet::new());
         while let Some(part) = body.next().await {
             let part = part.map_err(StageError::Source)?;
             total += part.len() as u64;
-            if stager.is_sync_due() {
-                stager = self.stager_synced(stager).await?;
+            if let Some(sync) = stager.take_due_sync() {
+                // One step syncs while the next arrives.
+                last_sync(&mut syncing).await?;
+                syncing.spawn(self.clone().sync_in_turn(sync));
             }
             let outcome;
             ((stager, _), outcome) = self
@@ -185,6 +188,7 @@ impl Handle {
                 .await;
             outcome?;
         }
+        last_sync(&mut syncing).await?;
         let (stager, outcome) =
             self.write_in_cleared_room(stager, Stager::unwritten_bytes, Stager::write_last).await;
         outcome?;
@@ -302,6 +306,16 @@ impl Handle {
         if took >= WORTH_LOGGING {
             self.log_events([event_log::Event::Busy { ns: took.as_nanos() as u64 }]);
         }
+    }
+}
+
+async fn last_sync(syncing: &mut JoinSet<corvid_store::Result<()>>) -> corvid_store::Result<()> {
+    match syncing.join_next().await {
+        Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down.
+        Some(Err(_)) => std::future::pending().await,
+        Some(Ok(outcome)) => outcome,
+        None => Ok(()),
     }
 }
 

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use corvid_core::io::{Event, Job};
-use corvid_store::{Error, Incoming, Result, STEP_BYTES, Stager, Written};
+use corvid_store::{Error, Incoming, Result, STEP_BYTES, Written};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -103,11 +103,14 @@ impl Handle {
         Ok(on_disk(work, move || (incoming.check_step(), incoming)).await.1)
     }
 
-    /// Syncs what has been staged of a large item, in its turn.
-    pub(crate) async fn stager_synced(&self, mut stager: Stager) -> Result<Stager> {
+    /// Runs a sync of a large item in its turn.
+    pub(crate) async fn sync_in_turn(
+        self,
+        sync: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
         let _turn = self.0.syncing.large.acquire().await.expect("it is never closed");
         self.0.syncing.give_way().await;
-        on_disk(u64::MAX, move || stager.sync().map(|()| stager)).await
+        on_disk(u64::MAX, sync).await
     }
 
     /// The job's slot takes the next one meanwhile, unless many outputs wait already.

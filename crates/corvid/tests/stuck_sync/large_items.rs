@@ -94,7 +94,7 @@ async fn until_it_logs(node: &LocalNode, words: &str) {
     until(words, async || log().contains(words)).await;
 }
 
-/// What the node had written of an item when it first synced it.
+/// What the node has written of an item whose first sync is stuck.
 async fn first_sync(node: &LocalNode) -> u64 {
     until_it_waits(node).await;
     let files = fs::read_dir(node.settings().data.join("bytes")).unwrap();
@@ -108,8 +108,10 @@ async fn a_large_put_is_synced_in_steps() {
     stick(rover, "stuck-large-syncs");
     let client = rover.client().await.unwrap();
     let putting = tokio::spawn(async move { put(&client).await });
-    assert!(first_sync(rover).await <= 2 * STEP_BYTES);
+    until_it_waits(rover).await;
     pair.tokens_cross(0).await;
+    // It writes one more step meanwhile, and each ends with a whole part of the body.
+    assert!(first_sync(rover).await < 3 * STEP_BYTES);
     free(rover, "stuck-large-syncs");
     putting.await.unwrap();
     until_it_reads(lander).await;
