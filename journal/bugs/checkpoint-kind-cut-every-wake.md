@@ -6,6 +6,6 @@
 
 **Fix.** It asks the run. Since such a task's estimate may be longer than any wake, three quarters of the longest wake count as an overrun too.
 
-**Test.** `jobs::sleep_excuses_a_run_of_a_whole_wake_only_if_it_has_made_a_checkpoint` in crates/core/tests/nodes.
+**Test.** `jobs::sleep_excuses_a_run_of_a_whole_wake_only_if_it_has_made_a_checkpoint` in crates/core/tests/nodes. It failed with the fix taken out.
 
 **Cost.** A task whose step takes nearly a whole wake, and that begins late in one, loses a run. The first two are excused.

@@ -6,7 +6,7 @@
 
 **Fix.** A checkpoint holds a digest of every readable setting. If one differs, the task begins afresh with its [openings noted](etc-file-stops-long-tasks.md), and from then on only those that it has opened count. So a file that changes every night costs one fresh start, and not every one. Six paths that hold a machine's own records, such as `/var/lib/dpkg`, are left out to spare even that.
 
-**Test.** `tries::a_changed_setting_matters_only_to_a_task_that_opens_it` in crates/runner/tests/tasks.
+**Test.** `tries::a_changed_setting_matters_only_to_a_task_that_opens_it` in crates/runner/tests/tasks. It failed with the fix taken out.
 
 **Cost.** About 20 bytes in each checkpoint for each setting, and a reading of `/etc` at the start of each run that keeps checkpoints. Without a seccomp listener, a setting that changes every night voids the checkpoint every night.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A folder is sent with its first file, and the warden takes all the others from that reading. The check takes one reading too.
 
-**Test.** `names::the_files_of_one_folder_come_from_one_reading` in crates/runner/tests/tasks counts the readings.
+**Test.** `names::the_files_of_one_folder_come_from_one_reading` in crates/runner/tests/tasks counts the readings. It failed with the fix taken out.
 
 **Cost.** None was seen.

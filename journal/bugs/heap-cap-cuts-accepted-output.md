@@ -12,4 +12,4 @@
 
 **Cost.** A task that needs over 70% starts twice. A .NET program may now pass its limit with garbage, which fails aloud. .NET was not tried.
 
-**What is left.** A worker of Node.js whose error is hidden, and a script that empties `NODE_OPTIONS` and hides its errors.
+**What is left.** A worker of Node.js whose error is hidden, which a test in `known_issues` shows, and a script that empties `NODE_OPTIONS` and hides its errors.

@@ -6,7 +6,7 @@
 
 **Fix.** Every command gets the same absolute paths, which also survive a `cd`. A printing program whose command or script mentions its working folder gets [the link](../decisions/the-outputs-name.md) from the start, and the old paths if it then lists that folder. Scripts that the command names outside a bundle are now searched too.
 
-**Test.** `names::an_input_has_its_own_name_beside_its_companions` in crates/runner/tests/tasks.
+**Test.** `names::an_input_has_its_own_name_beside_its_companions` in crates/runner/tests/tasks. It failed with the fix taken out.
 
 **Cost.** Outputs that hold such a path change, as those of `wc` and `sha256sum` do. Each input takes 22 more bytes of the command line. A printing program that joins paths in compiled code, or in a module that it imports, and hides the error, now meets [the known issue](link-in-working-folder.md) that programs with `{output}` have. That takes three habits, where the cut took one.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Every group above is read, and they are found again if the node has been moved. Where the kernel has `pids.events.local` that is used, since the other count includes refusals in unrelated services.
 
-**Test.** `doubts::a_run_during_which_its_cgroup_refused_a_process_gives_no_result` has a late limit above, on a mock of the kernel's files.
+**Test.** `doubts::a_run_during_which_its_cgroup_refused_a_process_gives_no_result` has a late limit above, on a mock of the kernel's files. It failed with the fix taken out.
 
 **Cost.** One more small file is read for each run, and one for each group above at each check.

@@ -12,4 +12,4 @@
 
 **Cost.** The copy counts toward the memory limit. A run whose copies pass it fails, and says to list the path in `readable`.
 
-**What is left.** An existing path stays read-only on a node without namespaces, and wherever it shares its top folder in `/tmp` with the node's own files, its program or a `readable` path.
+**What is left.** Without namespaces there is no copy, and a run that would change such a path gives no result. An existing path stays read-only, unseen, where it shares its top folder in `/tmp` with the node's own files, its program or a `readable` path.

@@ -8,6 +8,6 @@
 
 **Wrong guess.** Lazy readers alone only move the limit, since names and places still take about 700 bytes for each input, in each slot.
 
-**Test.** `jobs::the_jobs_of_a_node_have_a_bounded_number_of_inputs_however_many_its_slots` in crates/core/tests/nodes, which failed before.
+**Test.** `jobs::the_jobs_of_a_node_have_a_bounded_number_of_inputs_however_many_its_slots` in crates/core/tests/nodes, which failed before. With 33 slots and 33 such gathers, the most that a plan may have, a node capped at 1 GB peaked at 321 MB. On a busy machine, 12 had ended when that run was stopped after 330 s.
 
 **Cost.** A gather of 200,000 inputs takes half of its node's slots. An input keeps the bytes between it and the job's other inputs in the same pack from being freed.

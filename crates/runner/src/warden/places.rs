@@ -95,10 +95,9 @@ impl<'a> Places<'a> {
             held.reservations = !order.checks_writes && !room.holds(most);
             rooms.insert(slot.metadata()?.dev(), (room, most));
         }
-        let stand_ins = StandIns::of(shared.uncovered().filter(|_| is_confined), || {
-            let named = order.access.iter().flat_map(|it| it.named.clone());
-            needed_by(order).into_iter().chain(named).chain([slot.to_owned()])
-        });
+        let named = order.access.as_ref().map_or(&[][..], |it| &it.named);
+        let needed = || needed_by(order).into_iter().chain(named.to_vec()).chain([slot.to_owned()]);
+        let stand_ins = StandIns::of(shared.uncovered().filter(|_| is_confined), needed, named);
         held.paths = stand_ins.are_any() && (!survey.is_over || survey.need == Need::Folder);
         held.semaphores = !held.paths && survey.need == Need::Semaphores;
         held.openings = is_unconfined && !survey.is_over;

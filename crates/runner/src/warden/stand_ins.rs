@@ -152,6 +152,8 @@ pub struct StandIns {
     closed: Vec<PathBuf>,
     /// The run's slot, and what it reads. The entries that lead there are the same in a `/tmp` of its own.
     needed: Vec<PathBuf>,
+    /// What its command names in them. With namespaces it would have copies, which it could change.
+    named: Vec<PathBuf>,
     /// Other runs may share one, so each holds a lock on it.
     porches: Vec<(PathBuf, File)>,
     has_narrow_step: bool,
@@ -162,11 +164,17 @@ impl StandIns {
     pub fn of<'a, I: Iterator<Item = PathBuf>>(
         closed: impl Iterator<Item = &'a Path>,
         needed: impl FnOnce() -> I,
+        named: &[PathBuf],
     ) -> Self {
         let mut all = Self::default();
         all.closed.extend(closed.flat_map(Path::canonicalize));
         all.needed
             .extend(all.are_any().then(needed).into_iter().flatten().flat_map(fs::canonicalize));
+        let named =
+            named.iter().filter(|it| all.closed.iter().any(|closed| it.starts_with(closed)));
+        let holds_no_other =
+            |named: &PathBuf| !all.needed.iter().any(|it| it != named && it.starts_with(named));
+        all.named = named.flat_map(fs::canonicalize).filter(holds_no_other).collect();
         // No node lets a run write to a folder that is readable as a whole.
         all.closed.retain(|closed| !all.needed.iter().any(|it| closed.starts_with(it)));
         all
@@ -198,11 +206,15 @@ impl StandIns {
             return Ok(None);
         };
         let argument = |at: u8| call.args[usize::from(at)];
+        let changes = match way {
+            Way::Open(Some(at), _) => argument(at) as i32 & (libc::O_ACCMODE | libc::O_CREAT) != 0,
+            way => matches!(way, Way::Open(..) | Way::Make),
+        };
         let mut found = Vec::new();
         for &(start, at) in names {
             let path = read_path(process, number, argument(at)).unwrap_or_default();
             let start = start_of(process, start.map(argument));
-            found.extend(self.locate(process, &start, &path, way)?.map(|it| (at, it)));
+            found.extend(self.locate(process, &start, &path, way, changes)?.map(|it| (at, it)));
         }
         let Some((_, first)) = found.first() else { return Ok(None) };
         let is_top = self.closed.contains(first);
@@ -320,6 +332,7 @@ impl StandIns {
         start: &Path,
         path: &Path,
         way: Way,
+        changes: bool,
     ) -> io::Result<Option<PathBuf>> {
         if path.as_os_str().is_empty() {
             return Ok(None);
@@ -343,6 +356,9 @@ impl StandIns {
                 at.pop();
                 pending.extend(parts(&target));
             }
+        }
+        if changes && self.named.iter().any(|it| at.starts_with(it)) {
+            return Err(lack());
         }
         let (is_top, only_looks) =
             (self.closed.contains(&at), matches!(way, Way::Fill(..) | Way::Ask(_) | Way::Enter));

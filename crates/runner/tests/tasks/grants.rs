@@ -9,6 +9,7 @@ use corvid_protocol::fleet::Kind;
 use tempfile::TempDir;
 
 use crate::disks::warden_of_waiting_task;
+use crate::refusals::NO_NAMESPACES;
 use crate::rig::{Rig, awaiting, bash, is_given_up, kind, plain, play, text};
 
 fn arrange(root: &Path, script: &str) {
@@ -91,6 +92,23 @@ pub async fn a_scratch_path_in_the_command_works_as_by_hand_whatever_is_there() 
         }
         assert_eq!(text(rig.run(&bash(&format!("ls {name}; :")), &[]).await), "");
         assert_eq!(fs::read(left.path().join("file")).unwrap(), b"old\n");
+    }
+}
+
+pub async fn without_namespaces_a_run_that_would_change_such_a_path_gives_no_result() {
+    play("named-leftover", NO_NAMESPACES);
+}
+
+pub async fn named_leftover() {
+    let (rig, left) = (Rig::new(), TempDir::new_in("/dev/shm").unwrap());
+    arrange(left.path(), "echo old > file");
+    let file = left.path().join("file");
+    let run =
+        async |script| rig.run(&kind(&["sh", "-c", script, file.to_str().unwrap()]), &[]).await;
+    assert_eq!(text(run("read line < $0; echo $line").await), "old\n");
+    for script in ["echo new > $0; :", "exec rm $0"] {
+        let outcome = run(script).await;
+        assert!(is_given_up(&outcome), "{script}: {outcome:?}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use corvid_protocol::fleet::{Device, Kind};
+use corvid_protocol::fleet::{Device, Kind, Limits};
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{pid, run_and_kill_warden_and_keeper};
@@ -99,6 +99,16 @@ pub async fn a_joined_path_fails_unseen_if_nothing_tells_of_it() {
 pub async fn a_program_that_joins_is_refused_the_name_proc_unseen() {
     let outcome = Rig::new().sh("mkdir proc; echo $? > $PWD/$0").await;
     assert_eq!(text(outcome), "1\n", "this is no longer a known issue");
+}
+
+pub async fn unlike_java_and_node_a_worker_whose_error_is_hidden_is_cut_by_its_heap() {
+    let rows = "const held = []; while (held.length < 80) held.push(new Array(1e6).fill(0.5)); console.log(80)";
+    let script = format!(
+        "node -e 'new worker_threads.Worker(`{rows}`, {{ eval: true }})' 2> /dev/null | cat"
+    );
+    let limits = Limits { memory_bytes: Some(800_000_000), ..Limits::default() };
+    let outcome = Rig::new().run(&Kind { limits, ..kind(&["sh", "-c", &script]) }, &[]).await;
+    assert_eq!(text(outcome), "", "this is no longer a known issue");
 }
 
 pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
