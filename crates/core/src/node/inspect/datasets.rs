@@ -278,11 +278,10 @@ impl<'a> Inspector<'a> {
     /// succeed. Putting again what is here may take no room.
     pub fn room_to_put(&self, name: &str, size: u64) -> u64 {
         let cx = &self.node.cx;
-        let mut room = self.node.storage.room_for_raw(cx, cx.full_size(size));
-        if room < cx.full_size(size) {
-            room += self.node.storage.expendable_bytes(cx);
-        }
-        let free = room / cx.data_scale;
+        let (storage, wanted) = (&self.node.storage, cx.full_size(size));
+        let room = storage.room_for_raw(cx, wanted);
+        let free =
+            (room + storage.expendable_bytes(cx, wanted.saturating_sub(room))) / cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 

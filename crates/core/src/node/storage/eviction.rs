@@ -160,7 +160,7 @@ impl StorageMut<'_> {
         }
         let mut most = self.storage.room_for(self.cx, tenant);
         if tenant == Tenant::Instrument && bytes > most {
-            most += self.storage.expendable_bytes(self.cx);
+            most += self.storage.expendable_bytes(self.cx, bytes - most);
             let mut marked = self.unwanted_marked_copies();
             while bytes > most
                 && let Some((_, size)) = marked.next()

@@ -350,8 +350,10 @@ impl Storage {
     }
 
     /// What only raw data can count on besides: results that can be made again, and confirmed standbys.
-    pub fn expendable_bytes(&self, cx: &Context) -> u64 {
-        self.unoffered(cx).chain(self.confirmed_standbys(cx)).map(|(_, bytes)| bytes).sum()
+    /// There can be many of those, so they count only if something is `lacking`.
+    pub fn expendable_bytes(&self, cx: &Context, lacking: u64) -> u64 {
+        let standbys = (lacking > 0).then(|| self.confirmed_standbys(cx)).into_iter().flatten();
+        self.unoffered(cx).chain(standbys).map(|(_, bytes)| bytes).sum()
     }
 
     /// Why results or inputs that this node waits for are not coming, if its disk is the reason.
