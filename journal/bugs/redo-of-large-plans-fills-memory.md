@@ -15,6 +15,8 @@
 
 **Test.** crates/core/tests/plan/heavy.rs, and `heavy_plans_are_bounded_together_and_light_ones_are_still_taken` in crates/core/tests/nodes/definitions.rs.
 
+In the script the rover now stays at 53 MB. With three redos that 0.7.0 had stored, it started with a peak of 453 MB (one run of a test build).
+
 **Cost.** A block that keeps its templates is spelled out twice, to compare it. Two limits are new, and bind nodes with much memory too. A redo of over 50,000 names has another id than 0.7.0 gave it, so the same command after an upgrade is refused for its names.
 
 **Options that lost.** A larger limit on tables alone passes the script at 100 MB a redo, and fails at ten. A plan that refers to its source would be smallest, but changes the format, and no node could read it before the source.

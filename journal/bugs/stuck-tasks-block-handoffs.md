@@ -13,3 +13,5 @@
 **Cost.** A round may ask four times as many questions, where no neighbours are alike.
 
 **Left open.** The steps that a chain left behind are still cut at 65,536 before they are sifted. They go on when their input comes.
+
+**A wrong guess.** The test first kept its stuck tasks to named `nodes`, and passed without the fix. It now gives them a kind that the peer lacks.

@@ -1,13 +1,15 @@
 //! Work that cannot go on holds up none that can, however much there is of it.
 
-use corvid_core::ids::{NodeId, TaskId};
+use std::sync::Arc;
+
+use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::needs::Needs;
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::MINUTE;
 
 use super::{has_all, stay_linked, with_unmet_pins};
-use crate::bench::Bench;
+use crate::bench::{Bench, KIND};
 use crate::{block, plan};
 
 /// Near the first of the nodes, and only for them.
@@ -69,18 +71,25 @@ fn every_input_is_soon_asked_for_once() {
 
 #[test]
 fn second_runs_that_wait_for_an_absent_node_hold_up_no_other() {
-    const STUCK: u32 = 4_200;
-    let mut bench = Bench::new();
-    let stuck = on(&[5, 4], block("stuck", STUCK.into(), &[], true));
-    let plan = bench.submit(5, &plan(0..4, vec![stuck, on(&[5, 3], block("t", 9, &[], true))]));
-    while bench.finish(5, false) {}
-    assert_eq!(bench.runs.len() as u32, STUCK + 9);
-    bench.link(5, 3);
-    let sound = TaskId::range(plan, STUCK..STUCK + 9);
-    let runs = |bench: &Bench| bench.runs.keys().filter(|it| sound.contains(&it.0)).count();
-    for _ in 0..5 {
-        bench.wait(MINUTE);
-        bench.drain();
+    // With the smaller rounds, no one of them looks at all.
+    for (stuck, round_tasks) in [(4_200, 4_096), (4_200, 4)] {
+        let mut bench = Bench::new();
+        bench.limits.round_tasks = round_tasks;
+        let usual = bench.fleet.clone();
+        let kinds = &mut Arc::make_mut(&mut bench.fleet).kinds;
+        kinds.insert("new".into(), kinds[KIND].clone());
+        bench.restart(5, bench.hosts[5].disk.clone());
+        bench.fleet = usual;
+        let here = |block| BlockDef { near: Some("node-5".into()), ..block };
+        let new = BlockDef { kind: "new".into(), ..block("stuck", stuck.into(), &[], true) };
+        let plan = bench.submit(5, &plan(0..4, vec![here(new), here(block("t", 9, &[], true))]));
+        while bench.finish(5, false) {}
+        assert_eq!(bench.runs.len() as u32, stuck + 9);
+        bench.link(5, 3);
+        for _ in 0..20 {
+            bench.wait(MINUTE);
+            bench.drain();
+        }
+        assert_eq!(bench.runs.len() as u32, stuck + 2 * 9, "in rounds of {round_tasks}");
     }
-    assert_eq!(runs(&bench), 2 * 9);
 }
