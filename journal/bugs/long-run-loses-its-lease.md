@@ -43,3 +43,5 @@ So the runner looks at a run's warden every two time limits, and continues it if
 **A task fails beside its sound result.** This needs no added lease. One side of a cut has an unsaved result, and the other has claimed the task in a higher epoch and failed it on three nodes.
 When they meet, the claim gives up on the result, and the witnesses give up on the task before the bytes have crossed. They cannot wait for every such result, since nothing says that one of an earlier epoch is lost.
 Its maker could say that it still has it, but that word would race with the votes. `known_issue_a_result_on_its_way_outweighs_the_failures_of_a_later_claim` in crates/core/tests/nodes/dead_ends.rs shows it.
+
+[A script on real nodes](../../tests/bugs/known-task-fails-beside-sound-result/README) shows the task that fails beside its sound result, and is expected to fail.

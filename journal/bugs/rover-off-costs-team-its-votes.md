@@ -20,3 +20,5 @@ With the seat given up at once, that rover never waits, and a ten-minute absence
 Take rovers A, B and C, where C is away. Say that A, B and a restarted C can accept without the landers. C's disk may be an old one, so it tells nothing, and A and B must stop every other group from accepting.
 For the team's last rover to accept with the landers, whichever it is, that must hold of A with the landers and of B with the landers. Any two of A, B and the landers would do, which is a term of three members.
 Such a term cannot bear one destroyed member and one that restarts. It would trade these waits for one that needs an operator, and was not built.
+
+[A script on real nodes](../../tests/bugs/known-absent-rover-costs-team-votes/README) shows it too, and is expected to fail.
