@@ -567,7 +567,8 @@ fn keys_that_were_just_copied_outlast_a_power_cut() {
     let (device, basin) = (Device::new(), Basin::of(2));
     let (keys, disk) = (tempfile::tempdir().unwrap(), device.data());
     basin.fleet.node("r1").kill();
-    let copy = format!("rm -f keys/sent* keys/mount*; cp -r keys {disk:?}; mv keys/* {:?}", keys.path());
+    let copy =
+        format!("rm -f keys/sent* keys/mount*; cp -r keys {disk:?}; mv keys/* {:?}", keys.path());
     shell(&basin, &format!("{copy}; rmdir keys; ln -s {disk:?} keys"));
     basin.restart("r1");
     basin.put("r1", "raw/new", "frame");

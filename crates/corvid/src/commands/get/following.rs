@@ -55,7 +55,9 @@ pub async fn follow(
         {
             report.gone = std::mem::take(&mut report.elsewhere);
         }
-        anyhow::Ok(report.elsewhere == 0)
+        // A revision that came during this pass has stopped tasks whose successors it did not list.
+        let stands = async || anyhow::Ok(followed == client.revisions(&query).await?.answer.into());
+        anyhow::Ok(report.elsewhere == 0 && (!args.latest || stands().await?))
     };
     let (mut patience, mut down_since) = (Patience::new(None), None);
     loop {

@@ -1,6 +1,8 @@
 //! Exit 0 of `get --plan` means that the folder holds the plan as it now stands.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 
 use super::{JOIN, SHELL, block, fleet};
 use crate::support::{Basin, Ran};
@@ -181,6 +183,41 @@ fn a_revision_that_is_still_on_its_way_is_waited_for() {
         basin.revise_to(&(file + &word("z", "last")));
         assert_eq!(waits.map(|it| it.join().unwrap()), [Some(0); 2]);
     });
+}
+
+#[test]
+fn so_is_one_that_comes_between_two_of_a_followers_questions() {
+    let basin = Basin::with(&fleet(1, 2));
+    basin.hand_out("p", &block("z", JOIN, "inputs = ['never']"));
+    let (node, listener) =
+        (basin.fleet.node("r1").settings(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, credential) = (listener.local_addr().unwrap(), node.api.credential.display());
+    let words = format!(
+        "get --plan p --latest --follow --prefix z -o out --api {address} --credential {credential}"
+    );
+    let relay = || {
+        let (mut near, mut far) =
+            (listener.accept()?.0, TcpStream::connect(node.api_address().unwrap())?);
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let (mut bytes, mut is_revised) = ([0; 4_096], false);
+        while let length @ 1.. = near.read(&mut bytes)? {
+            // It has been told that the plan has no revision, and now asks whether `z` may yet run.
+            if !is_revised && String::from_utf8_lossy(&bytes[..length]).contains("stuck=false") {
+                basin.revise_to(&word("z", "last"));
+                basin.until("r1", "tasks p", |ran| ran.code == 0 && !ran.mentions("waiting"));
+                is_revised = true;
+            }
+            far.write_all(&bytes[..length])?;
+        }
+        std::io::Result::Ok(is_revised)
+    };
+    std::thread::scope(|scope| {
+        let relay = scope.spawn(relay);
+        assert_eq!(basin.ends(&words), Some(0));
+        assert!(relay.join().unwrap().unwrap());
+    });
+    assert_eq!(basin.read("out/z"), "last\n");
 }
 
 #[test]
