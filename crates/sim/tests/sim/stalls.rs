@@ -433,10 +433,30 @@ fn no_fault_in_a_passage_loses_raw_data_or_keeps_it_unsaved() -> Outcome {
     Ok(())
 }
 
+/// The lander that holds the task has met a rover, and now meets only another lander without slots.
 #[test]
-#[should_panic(expected = "daily/0/4/1 has its inputs, but no saved result")]
-fn known_issue_a_lander_without_slots_hands_every_task_on() {
-    Case::new(3_035_060_162).run().unwrap();
+fn a_lander_without_slots_hands_a_task_on_once_its_rover_has_left() -> Outcome {
+    for deadline in ["30s", "3h", "3d"] {
+        let task = format!(
+            "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nnear = 'lander-1'\n\
+             runtime = '1m'\noutput_size = '1 kB'\ndeadline = '{deadline}'"
+        );
+        let script = Script::new().nodes("lander", 2, "storage = '1 TB'\nslots = 0");
+        let mut world = script.rovers(2, "64 GB").submit("lander-1", &task).start();
+        let [holder, between, leaving, far] =
+            world.ids(["lander-1", "lander-2", "rover-1", "rover-2"]);
+        world.connect(holder, leaving, FAST);
+        world.connect(holder, between, FAST);
+        world.connect(between, far, FAST);
+        world.run_for(4 * HOUR)?;
+        world.cut(holder, leaving);
+        world.run_for(4 * HOUR)?;
+        world.put_now(holder, "raw/a", MB)?;
+        let has_run = world.wait_for(48 * HOUR, |world| !world.audit().runners("t").is_empty())?;
+        assert!(has_run, "a task that is due after {deadline} waits for good");
+        audited(world);
+    }
+    Ok(())
 }
 
 /// The known issue is not fixed, but this seed no longer meets it.
