@@ -21,6 +21,7 @@ A long manifest goes two pieces at a time, and the peer answers each. We first m
 ## The cost
 
 A ping and its answer for each 160 kB of bulk. Bulk moves at most 320 kB a round trip. Far links are not paced, since a round trip there can be most of a contact.
+Bulk that has changed on both sides [crosses both ways](../bugs/compared-bulk-blocks-tokens.md).
 A long manifest is encoded again for each piece or two.
 
 ## What is left

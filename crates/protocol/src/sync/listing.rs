@@ -5,8 +5,8 @@ use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
+use super::pacing::is_bulk;
 use super::{SyncMessage, progress};
-use crate::ledger::shard::Rank;
 use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,7 +90,8 @@ impl Listing {
             Choice::Send
         } else if shorten(digests) == self.digest {
             Choice::Skip
-        } else if self.key.rank() > Rank::Ordinary {
+        } else if is_bulk(self.key) {
+            // What is compared cannot be paced, since tokens wait for the last of it.
             if changed_here {
                 duties.insert(self.key, Choice::Send);
             }

@@ -10,7 +10,7 @@ use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
 
-/// So many parcels' worth may be on their way: 10 s of a link of 250 kbit/s.
+/// So many pings may be unanswered. Each follows one or two parcels' worth, so that is 10 to 20 s of a link of 250 kbit/s.
 const WINDOW: u32 = 2;
 
 #[derive(Debug)]
@@ -24,7 +24,7 @@ pub struct Pacer {
     unanswered: u32,
 }
 
-fn is_bulk(key: ShardKey) -> bool {
+pub fn is_bulk(key: ShardKey) -> bool {
     key.rank() > Rank::Definition && !matches!(key, ShardKey::Tasks(_) | ShardKey::Packs(_))
 }
 

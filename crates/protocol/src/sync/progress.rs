@@ -15,10 +15,6 @@ pub fn of(shard: &Shard) -> u16 {
     let progress = match shard {
         Shard::Tasks(runs) => runs.iter().map(|(r, cell)| (r.len(), of_task(cell))).fold(0, sum),
         Shard::Packs(runs) => runs.iter().map(|(r, cell)| (r.len(), of_pack(cell))).fold(0, sum),
-        Shard::Wants(wants) => wants.revision,
-        Shard::Troubles(troubles) => troubles.revision,
-        Shard::Checks(card) => card.revision,
-        Shard::Profile(profile) => profile.revision,
         _ => 0,
     };
     progress as u16

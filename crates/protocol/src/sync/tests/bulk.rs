@@ -63,6 +63,24 @@ fn a_token_waits_behind_one_window_of_any_backlog_and_what_comes_last_waits_for_
 }
 
 #[test]
+fn so_it_does_if_the_peer_has_other_versions_of_that_backlog() {
+    for (sender, reader) in [(0, 1), (1, 0)] {
+        let mut world = World::new();
+        for (node, number) in (0..2).flat_map(|node| (0..1_000).map(move |it| (node, it))) {
+            let ((key, _), (_, shard)) = (ballast(number), ballast(1_000 * node + number));
+            world.change(node, |ledger| ledger.add(key, shard));
+        }
+        world.link(0, 1);
+        for _ in 0..1_000 {
+            let ahead: usize = world.lanes[&(sender, reader)].iter().map(Vec::len).sum();
+            assert!(ahead < 4 * PARCEL_BYTES, "{ahead} bytes would go before a token");
+            world.deliver(reader, sender).or_else(|| world.deliver(sender, reader));
+        }
+        assert!(world.digests(0) == world.digests(1));
+    }
+}
+
+#[test]
 fn a_delta_is_cut_by_the_real_sizes_of_parts_and_cells() {
     let mut ledger = Ledger::default();
     for number in 0..40 {
