@@ -1,13 +1,15 @@
-# A program that prints lost its input's name by a cut at the first dot
+# A program that prints loses its input's name by a cut at the first dot (open)
 
 **Found by** a tester that is a model, on real nodes. [Its README](../../tests/bugs/printing-program-cut-at-dot/README) tells how it showed.
 
-**Cause.** Without `{output}`, inputs were given as `../data/…`, so that `$PWD/$1` needed no link.
+**Cause.** Without `{output}`, inputs are given as `../data/…`, so that `$PWD/$1` needs no link.
 
-**Fix.** Every command gets the same absolute paths, which also survive a `cd`. A printing program whose command or script mentions its working folder gets [the link](../decisions/the-outputs-name.md) from the start, and the old paths if it then lists that folder. Scripts that the command names outside a bundle are now searched too.
+**A fix that was undone.** [The patch](printing-program-cut-at-dot.patch) gave every command the same absolute paths, and the script passed. We reckoned that a printing program would then need three habits to go wrong.
+It needs one. Another tester showed that [`./"$1"/*.csv`](../../tests/bugs/dot-slash-input-accepted-empty/README), the usual guard against a leading dash, then finds nothing and has `0` accepted, with no error to hide.
+Java's `Paths.get(".", arg)` and Node's `path.join(".", arg)` failed too. Programs that were right under 0.7.0 must not turn wrong, so the older bug stays.
 
-**Test.** `names::an_input_has_its_own_name_beside_its_companions` in crates/runner/tests/tasks. It failed with the fix taken out.
+A path that is both relative and free of dots needs an entry in the working folder, which a listing shows. So each form spoils some program, as with [`{output}`](link-in-working-folder.md).
 
-**Cost.** Outputs that hold such a path change, as those of `wc` and `sha256sum` do. Each input takes 22 more bytes of the command line. A printing program that joins paths in compiled code, or in a module that it imports, and hides the error, now meets [the known issue](link-in-working-folder.md) that programs with `{output}` have. That takes three habits, where the cut took one.
+**Tests.** This bug's script is expected to fail, and that of `./` must pass.
 
 **What was tried for that issue.** Only by argument. With namespaces, `$PWD/$1` could lead somewhere without an entry in `.` only if `$PWD` named another folder than `.`, and then `$PWD/file` and `./file` would differ. To refuse a result instead, the node would have to see a failed lookup. tmpfs keeps no trace of one, and a tracepoint at the end of every call would slow the whole machine.

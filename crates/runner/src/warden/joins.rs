@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::Log;
 use crate::names::{ANCHOR, BUNDLE, DATA, MADE, WORK};
-use crate::protocol::{INPUT_TIME, Order, OutputForm};
+use crate::protocol::INPUT_TIME;
 
 /// Only while a try needs it, since a backup may follow links.
 pub const BESIDE: &str = "../proc";
@@ -34,8 +34,8 @@ pub enum Joins {
 
 impl Joins {
     /// Call it once the anchor is open.
-    pub fn prepare(&mut self, program: &Path, words: &[String], order: &Order) -> io::Result<()> {
-        if *self == Self::Unseen && is_written(program, words, order) {
+    pub fn prepare(&mut self, program: &Path, words: &[String]) -> io::Result<()> {
+        if *self == Self::Unseen && is_written(program, words) {
             *self = Self::ByLink;
         }
         if *self == Self::ByClimbing {
@@ -77,26 +77,21 @@ pub fn link() -> &'static Path {
 
 /// Whether the command, or a script that it names, has the usual words for it. Such a program is served
 /// even if it hides its errors, and does not first run in vain.
-fn is_written(program: &Path, words: &[String], order: &Order) -> bool {
+fn is_written(program: &Path, words: &[String]) -> bool {
     let has_paths = [DATA, MADE, WORK].map(|it| format!("{ANCHOR}/{it}/"));
     if !words.iter().any(|word| has_paths.iter().any(|it| word.contains(it))) {
         return false;
     }
     let bundle = Path::new(ANCHOR).join(BUNDLE);
-    let open = || order.access.iter().flat_map(|it| it.granted()).chain([&bundle]);
-    let named =
-        words.iter().skip(1).map(Path::new).filter(|it| open().any(|open| it.starts_with(open)));
-    // An output's path that climbs is refused by some programs, so there a mere mention is not enough.
-    let hints: &[_] =
-        if order.output == OutputForm::Stdout { &["cwd", "pwd", "PWD"] } else { &["cwd()"] };
-    let scripts = named.chain([program]).flat_map(script);
+    let bundled = words.iter().skip(1).map(Path::new).filter(|it| it.starts_with(&bundle));
+    let scripts = bundled.chain([program]).flat_map(script);
     words.iter().cloned().chain(scripts).any(|text| {
         let text = text.replace(['"', '{', '}'], "");
         let joins = |rest: &str| {
             rest.starts_with(ANCHOR)
                 || rest.strip_prefix('$').is_some_and(|it| it.starts_with(char::is_numeric))
         };
-        hints.iter().any(|it| text.contains(it))
+        text.contains("cwd()")
             || ["$PWD/", "$(pwd)/"].iter().any(|it| text.split(it).skip(1).any(joins))
     })
 }

@@ -526,7 +526,7 @@ impl Warden {
         let is_command = matches!(order.program, Program::Command { .. });
         is_command.then(|| anchor::open(order)).transpose()?;
         if let Program::Command { words, .. } = &order.program {
-            lessons.habits.joins.prepare(program, words, order)?;
+            lessons.habits.joins.prepare(program, words)?;
         }
         let choose =
             || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());

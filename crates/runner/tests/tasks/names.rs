@@ -53,15 +53,6 @@ pub async fn an_input_has_its_own_name_beside_its_companions() {
         let job = of_folders(&inputs, &[(0, "d/a.png"), (1, "d/a.pgw")]);
         let printed = text(rig.run_job(&job, &with_companion(), &inputs).await);
         assert_eq!(printed, "0/site/d/a.png\n0/site/d/a.pgw\ninner\n");
-        for script in [
-            "cd /; cat ${1%%.*}.hdr",
-            "exec 2> /dev/null; here=$(pwd); cat $here/${1%%.*}.hdr; :",
-            "exec 2> /dev/null; here=$PWD; ls; cat $here/$2; :",
-        ] {
-            let prints = kind(&["sh", "-c", script, "sh", "{inputs}"]);
-            let printed = text(rig.run(&prints, &[("a.img", b""), ("a.hdr", b"bands")]).await);
-            assert_eq!(printed, "bands", "{script}");
-        }
         let cuts = kind(&["sh", "-c", "cd /; cat ${1%%.*}.hdr > $0", "{output}.txt", "{inputs}"]);
         assert_eq!(text(rig.run(&cuts, &[("a.img", b""), ("a.hdr", b"bands")]).await), "bands");
     }
