@@ -123,7 +123,7 @@ impl SweepSet {
     }
 }
 
-/// Stands for a moment. Once it has passed, this node has every fact in its scope that
+/// Stands for a moment. Once it has passed, this node has every fact that
 /// any node which is not retired knew then, or came to know before it had all that this node knew then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(u32);
@@ -223,7 +223,7 @@ impl Sweeps {
         ticket.0 <= self.ended || Bug::DeleteUnswept.is_planted()
     }
 
-    /// They are for a peer that has everything in its scope that this node has now.
+    /// They are for a peer that has everything that this node has now.
     pub fn known(&self) -> &SweepSet {
         &self.known
     }

@@ -293,3 +293,30 @@ fn a_second_run_goes_to_a_distrusted_host_sooner_than_to_a_dead_one() -> Outcome
     assert!(world.audit().is_final("t/1"), "it ran on {:?}", world.audit().runners("t/1"));
     Ok(())
 }
+
+/// The visitor has heard from the keepers since the results fell overdue, but they have not heard of the order.
+#[test]
+fn a_visitor_does_not_get_older_results_flagged() -> Outcome {
+    let script = Script::new().rovers(2, "8 GB").landers(3).lasting("30 sol");
+    let script = script.submit("lander-1", &tasks("old", 4, "2d", OWN));
+    let mut world = script.start_exactly(Options::default());
+    let [visitor, first, second, apart] =
+        world.ids(["rover-2", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&[BAD, visitor, first, second], FAST);
+    world.run_until(HOUR)?;
+    world.connect(apart, visitor, FAST);
+    world.run_until(2 * HOUR)?;
+    world.cut(apart, visitor);
+    assert!(
+        world.audit().is_final("old/1") && world.node(apart).unwrap().locate("old/1").is_none()
+    );
+    distrust(&mut world, apart, BAD)?;
+    world.run_for(15 * HOUR)?;
+    isolate(&mut world, visitor);
+    world.connect(apart, visitor, FAST);
+    world.run_for(2 * HOUR)?;
+    world.connect_all(&NODES, FAST);
+    world.run_for(3 * HOUR)?;
+    assert!(!world.audit().was_flagged("old/1"), "a right, older result is flagged");
+    Ok(())
+}

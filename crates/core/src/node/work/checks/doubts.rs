@@ -14,6 +14,7 @@ use crate::ledger::posts::{Post, Print};
 use crate::ledger::runs::digest_of;
 use crate::node::names::{Age, Unvouched};
 use crate::node::work::WorkMut;
+use crate::sync::sweeps::Ticket;
 use crate::time::{MINUTE, Millis, SECOND};
 
 /// All results in doubt are looked at this often, and each as its task changes.
@@ -45,6 +46,9 @@ pub(super) struct Doubt {
     /// When this start found it accepted and in doubt, and when it found it overdue.
     pub seen: Option<Millis>,
     pub overdue: Option<Millis>,
+    /// The sweep that tells all nodes of it, if it has no date, and when all had answered that.
+    pub ticket: Option<Ticket>,
+    pub told: Option<Millis>,
     /// This node has done what it can for it.
     is_tried: bool,
 }
@@ -150,7 +154,8 @@ impl WorkMut<'_> {
             return posts
                 .extend(found.filter(|_| is_closed).and_then(|it| Some((task, it.post()?))));
         };
-        let new = Doubt { run, seen: None, overdue: None, is_tried: false };
+        let new =
+            Doubt { run, seen: None, overdue: None, ticket: None, told: None, is_tried: false };
         let mut doubt = known.filter(|it| it.run == run).unwrap_or(new);
         doubt.seen = doubt.seen.or(is_closed.then_some(now));
         if !doubt.is_tried {

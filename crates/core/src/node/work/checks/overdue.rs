@@ -14,7 +14,7 @@ use crate::time::{HOUR, Millis};
 const PATIENCE: Millis = 12 * HOUR;
 
 impl WorkMut<'_> {
-    pub(super) fn must_flag(&self, task: TaskId, result: Unvouched, doubt: &mut Doubt) -> bool {
+    pub(super) fn must_flag(&mut self, task: TaskId, result: Unvouched, doubt: &mut Doubt) -> bool {
         let (cx, known) = (&*self.cx, &self.plans[&task.plan]);
         let made = if let Age::Later(made) = result.age { made } else { known.header.submitted };
         // One that has only just come into doubt here gets its turn, while checks are at work.
@@ -32,22 +32,44 @@ impl WorkMut<'_> {
             let name = known.plan.name(task.index);
             self.storage.releases().known.reaches(&name, known.header.submitted)
         };
-        role == Role::Lander && result.is_stored
+        if role == Role::Lander && result.is_stored
             || is_home && (result.is_stored || result.age != Age::Undated || is_released())
-            || (is_home || role != Role::Rover) && self.has_heard_all_since(overdue + ROUND)
+        {
+            return true;
+        } else if !is_home && role == Role::Rover {
+            return false;
+        }
+        let told = if result.age == Age::Undated { self.tell_all(doubt) } else { Some(overdue) };
+        told.is_some_and(|it| self.has_heard_all_since(it + ROUND))
     }
 
-    /// Whether each sound node that could store a result has spoken since then, on the local clock.
+    /// When all had heard of the doubt. A node that has not would not date the result, however lately it spoke.
+    fn tell_all(&mut self, doubt: &mut Doubt) -> Option<Millis> {
+        let ticket = *doubt.ticket.get_or_insert_with(|| self.cx.sync.sweeps.ask_afresh());
+        let is_told = |node| self.cx.sync.sweeps.has_answered(ticket, node);
+        if self.possible_keepers().all(is_told) {
+            doubt.told.get_or_insert(self.cx.now);
+        }
+        doubt.told
+    }
+
+    /// The other sound nodes, any of which could store a result.
+    fn possible_keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.cx.fleet.ids().filter(|&node| {
+            node != self.cx.me
+                && !self.cx.is_retired(node)
+                && !self.cx.suspects.is_silent(node)
+                && !self.work.checks.is_faulty(node)
+        })
+    }
+
+    /// Whether each of those has spoken since then, on the local clock.
     fn has_heard_all_since(&self, then: Millis) -> bool {
         let cx = &*self.cx;
         let has_spoken = |node| {
-            node == cx.me
-                || cx.is_retired(node)
-                || cx.suspects.is_silent(node)
-                || self.work.checks.is_faulty(node)
-                || self.neighbours.peers.contains_key(&node)
+            self.neighbours.peers.contains_key(&node)
                 || cx.age_of_news(node, cx.now).is_none_or(|age| then + age <= cx.now)
         };
-        then <= cx.now && cx.fleet.ids().all(has_spoken)
+        then <= cx.now && self.possible_keepers().all(has_spoken)
     }
 }
