@@ -5,6 +5,7 @@ writer that opens it anew for each part shows only in its times. Neither a lease
 time says anything of a file that another machine may write, so that one is watched.
 """
 
+import ctypes
 import os
 import signal
 import stat
@@ -61,6 +62,8 @@ def await_finished(files: Iterable[Path | int], rest_s: float) -> None:
                 raise ValueError(
                     f"{name} is open for writing; put it once it is closed"
                 )
+            if not has_our_times and still >= BLIND_REST_S:
+                _refresh(file)
             if not writer and _state(os.stat(file)) != _state(first):
                 raise ValueError(f"{name} changed; put it once it is whole")
             if not writer and still >= (BLIND_REST_S if writer is None else rest_s):
@@ -74,6 +77,14 @@ def is_read_only(descriptor: int) -> bool:
 
 def _state(status: os.stat_result) -> tuple[int, int, int]:
     return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _refresh(file: Path | int) -> None:
+    """Linux may keep a share's sizes and times for longer than the watch lasts."""
+    here, empty_path, force_sync, basic_stats = -100, 0x1000, 0x2000, 0x7FF
+    place = (here, bytes(file)) if isinstance(file, Path) else (file, b"")
+    answer = ctypes.create_string_buffer(256)
+    ctypes.CDLL(None).statx(*place, empty_path | force_sync, basic_stats, answer)
 
 
 def _has_writer(file: Path | int, system: bytes | None) -> bool | None:

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use corvid_tree::{Stamp, stamp};
 use libc::{F_RDLCK, F_SETLEASE, SIGURG, c_int, fcntl};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// How long a file must have stood still.
 #[derive(Clone, Copy)]
@@ -105,6 +106,10 @@ fn verdict(path: &Path, first: (Stamp, Times), watched: Duration, rest: Rest) ->
     let writer = file.map_or(Some(false), |file| has_writer(&file, system));
     let now = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| LOCAL.contains(&system));
     let still = stillness(first.1, now, watched);
+    if writer.is_none() && still >= rest.blind {
+        // The kernel may keep a share's sizes and times for longer than the watch lasts.
+        _ = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+    }
     let found = path.metadata().ok().map(|it| (stamp(it.clone()), times_of(&it)));
     match writer {
         _ if found != Some(first) => Some(false),
