@@ -302,7 +302,8 @@ impl StorageMut<'_> {
         match *stream {
             Stream::Raw { .. } => {}
             Stream::Results { .. } => self.note_unoffered(pack),
-            Stream::Standby(..) => {
+            Stream::Standby(first, _) => {
+                self.carry_renewals(first, &manifest);
                 self.storage.packing.standbys.remove(&pack);
                 self.cx.write(Write::Delete(RecordKey::Standby(pack)));
             }

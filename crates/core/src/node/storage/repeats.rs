@@ -209,6 +209,11 @@ impl StorageMut<'_> {
             Admission::Renew(pack) if storage.shelf.has(pack) && is_spare(pack) => {
                 (Some(pack), 0, storage.shelf.size(pack))
             }
+            // Only raw data may take the room of one whose keepers are gone, so no other room counts it.
+            Admission::Renew(pack) if storage.shelf.get(pack).is_some_and(|it| it.stranded) => {
+                let room = storage.room_for(cx, Tenant::Instrument);
+                return storage.reserve(cx) + storage.shelf.size(pack) <= room;
+            }
             Admission::StandBy(first) => (Some(first), bytes, bytes),
             Admission::Copy => (None, bytes, bytes),
             _ => return true,
