@@ -43,6 +43,6 @@ It can know of the store, since its note names the layer in which it ran. A hard
 So that put is still not served, and `known_issue_also_if_the_node_may_not_look_beneath_it` is still expected to fail.
 
 **A wrong guess.** I first did without the link. Every test that wiped a node and then gave it a disk raised the alarm, and so would such an operator.
-One who only copies the store still does, rightly, and deletes `keys/mount`.
+I also held the alarm right for one who only copies the store, and forgot nodes that move: [both were false alarms](../bugs/moved-node-abstains-for-good.md).
 
 **Tests.** crates/corvid/tests/mounts/states.rs crosses five states of the disk with five of the spare store.

@@ -332,7 +332,13 @@ impl Mount {
         let left = Covered::held(folder, self.note.depth());
         // One that was unmounted, moved or deleted goes by another name.
         let is_there = left.path.read_link().is_ok_and(|it| it == place);
-        if is_there && Table::read().automount(&place).is_none() && !left.shows_through(&place) {
+        if !is_there || Table::read().automount(&place).is_some() {
+            return;
+        }
+        if left.shows_through(&place) {
+            self.note.leave(&left.path);
+            self.save_note();
+        } else {
             self.covered.push(left);
             self.uncover(&self.spare.clone());
         }

@@ -306,6 +306,65 @@ fn a_node_s_folder_that_is_copied_to_a_machine_without_the_disk_runs_on_its_copy
     }
 }
 
+/// Whether a node that cannot look beneath a mount fears that it has a store there.
+fn fears_a_covered_store(basin: &Basin) -> bool {
+    let mut node = start_unprivileged(basin);
+    let said = basin.until("r1", "nodes --stale", |ran| ran.code == 0);
+    node.kill().and_then(|()| node.wait()).unwrap();
+    said.mentions("hidden beneath")
+}
+
+#[test]
+fn a_node_that_has_moved_to_a_machine_with_more_mounts_fears_no_covered_store() {
+    if in_own_namespace() {
+        let own_disk = format!("mkdir disk; mv data/* disk; {MOUNT}");
+        for copy in ["cp -a", "cp -a --no-preserve=links"] {
+            for data in ["true", "rm -r data", &own_disk] {
+                let basin = with_a_frame();
+                let other = basin.path("other");
+                let _other = Tmpfs::mount_with(&other, "size=200m");
+                shell(&basin, &format!("{copy} . {other:?}; mount --bind {other:?} $PWD"));
+                shell(&basin, data);
+                assert!(!fears_a_covered_store(&basin), "after `{copy}` and `{data}`");
+                shell(&basin, "umount --lazy $PWD");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_covered_store_is_feared_only_if_the_node_has_run_on_it_since_it_was_copied() {
+    if in_own_namespace() {
+        for end in [None, Some("TERM"), Some("KILL")] {
+            let basin = with_a_frame();
+            let _disk = disk_of(&basin);
+            let run_until = |signal: &str| {
+                let mut node = start_unprivileged(&basin);
+                put(&basin, &format!("raw/{}", node.id()));
+                shell(&basin, &format!("kill -{signal} {}", node.id()));
+                node.wait().unwrap();
+            };
+            run_until("TERM");
+            shell(&basin, "cp -a data/. disk");
+            end.map(run_until);
+            shell(&basin, MOUNT);
+            assert_eq!(fears_a_covered_store(&basin), end.is_some(), "{end:?}");
+            shell(&basin, "umount --lazy data");
+        }
+    }
+}
+
+/// Release 0.7.0 took a folder of `ReadWritePaths` for a disk.
+#[test]
+fn a_folder_that_an_earlier_release_noted_as_a_disk_keeps_its_store() {
+    let basin = with_a_frame();
+    let note = r#"printf 'point = "%s"\nis_apart = false\n' "$(realpath data)" > keys/mount"#;
+    shell(&basin, &format!("rm keys/mount*; {note}"));
+    basin.restart("r1");
+    assert!(!is_reported(&basin, "r1"));
+    shell(&basin, "test ! -e spare-data; test -e data/FORMAT");
+}
+
 /// The script leaves the folders as a crash does while the store is moved to the spare folder.
 fn outlasts_a_cut_move(script: &str) {
     let basin = with_a_frame();

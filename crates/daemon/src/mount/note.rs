@@ -30,6 +30,8 @@ pub struct Note {
     folder: Option<String>,
     /// The same for the folder of keys.
     keys: Option<String>,
+    /// What the node wrote into the store's [`MARK`] when it stopped. A copy that has it lacks nothing.
+    stamp: Option<String>,
     /// The [layers](Table::layers) of `place` in which the node has left a store.
     depths: BTreeSet<usize>,
 }
@@ -101,11 +103,8 @@ impl Note {
         let is_the_same = match (&self.folder, &disk.part) {
             (Some(noted), _) => fingerprint(data).as_ref() == Some(noted),
             (None, Some(_)) => false,
-            (None, None) => {
-                let is_bound = table.top(&place).is_some_and(|it| it.point == point);
-                let is_on_one = is_apart && layer.point.parent().is_some();
-                (is_on_one || is_bound && !is_bound_bare) && data.join(FORMAT).exists()
-            }
+            // Those releases moved a store off the bare mount point, so one that is here is the one in use.
+            (None, None) => !is_bound_bare && data.join(FORMAT).exists(),
         };
         (!is_a_disk && !is_the_same).then(|| point.into())
     }
@@ -115,12 +114,16 @@ impl Note {
         let (place, folder) = (table.real(data), fingerprint(data));
         let layers = table.layers(&place);
         let depth = layers.len().saturating_sub(1);
-        if place != self.place {
+        let (link, of_keys) = (keys.join(LINK), table.layers(&table.real(keys)).pop());
+        // Layers are counted where the keys were. Nor can a store lie beneath the mount that holds its keys.
+        let has_moved = self.keys != fingerprint(keys) || layers.last().copied() == of_keys;
+        let has_stamp = |it| fs::read_to_string(data.join(MARK)).is_ok_and(|found| found == it);
+        let is_last_store = self.stamp.take().is_some_and(has_stamp);
+        if place != self.place || has_moved {
             self.depths.clear();
-        } else if folder.is_some() && folder == self.folder {
+        } else if is_last_store || folder.is_some() && folder == self.folder {
             self.depths.pop_last();
         }
-        let (link, of_keys) = (keys.join(LINK), table.layers(&table.real(keys)).pop());
         if link.metadata().is_ok_and(|it| it.nlink() == 1) {
             self.depths.retain(|&it| layers.get(it).copied() != of_keys);
             _ = fs::remove_file(&link);
@@ -140,6 +143,12 @@ impl Note {
         (self.place, self.folder, self.keys) = (place, folder, fingerprint(keys));
     }
 
+    /// The node has closed the store that it entered.
+    pub fn leave(&mut self, data: &Path) {
+        let stamp = format!("{:016x}", rand::random::<u64>());
+        self.stamp = fs::write(data.join(MARK), &stamp).ok().map(|()| stamp);
+    }
+
     /// The layer in which the node last ran.
     pub fn depth(&self) -> usize {
         self.depths.last().copied().unwrap_or(0)
@@ -148,7 +157,7 @@ impl Note {
     /// The node has seen that it has no store in this layer.
     pub fn clear(&mut self, depth: usize) {
         if self.depths.last() == Some(&depth) {
-            self.folder = None;
+            (self.folder, self.stamp) = (None, None);
         }
         self.depths.remove(&depth);
     }
