@@ -6,7 +6,7 @@
 
 **Cause.** `RequiresMountsFor`. A start that fails for a dependency runs no process, so `Restart` does not apply.
 
-**Fix.** The unit only wants its mounts. A node without its folder exits, and systemd starts it again every 2 s.
+**Fix.** The unit only wants its mounts. A node without its folder exits, and systemd starts it again every 2 s. That overlooked [a copy of the folder beneath the disk](unit-runs-on-folder-beneath-disk.md).
 
 **Test.** tests/bugs/unit-gives-up-on-late-disk boots the unit under systemd in QEMU.
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_bare_mount_point_that_is_bound_to_itself_is_no_disk` in crates/corvid/tests/mounts/states.rs failed before.
 
-**Cost.** A folder of a new disk that is bound in place of a whole old disk passes for bare, until `keys/mount` is deleted. The node says that it runs on its spare store.
+**Cost.** A folder of a new disk that is bound in place of a whole old disk passes for bare, unless it has [a current copy of the store](store-moved-off-new-disk.md) or `keys/mount` is deleted. The node says that it runs on its spare store.

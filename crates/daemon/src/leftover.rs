@@ -63,7 +63,8 @@ impl Turns {
         let (since, _) = *self.present.get_or_insert((Instant::now(), false));
         let has_unsaved = !own.without(&self.saved).is_empty();
         let room = || handle.store().room().unwrap_or(0);
-        let at_first = room();
+        // The disk may lack something that this does not count, such as inodes.
+        let (at_first, due) = (room(), Instant::now() + mount.next_pause());
         loop {
             tokio::time::sleep(scaled(handle, RETRY)).await;
             let is_overdue = has_unsaved && since.elapsed() > scaled(handle, LONGEST_TURN);
@@ -74,6 +75,8 @@ impl Turns {
             {
                 self.present = Some((Instant::now(), true));
                 return mount.visit(side);
+            } else if room() >= *least_bytes && Instant::now() >= due {
+                return;
             }
         }
     }

@@ -337,7 +337,6 @@ impl Mount {
         }
         if left.shows_through(&place) {
             self.note.leave(&left.path);
-            self.save_note();
         } else {
             self.covered.push(left);
             self.uncover(&self.spare.clone());

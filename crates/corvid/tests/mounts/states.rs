@@ -354,6 +354,77 @@ fn a_covered_store_is_feared_only_if_the_node_has_run_on_it_since_it_was_copied(
     }
 }
 
+#[test]
+fn a_store_that_was_brought_up_to_date_in_a_folder_of_a_new_disk_is_used_there() {
+    if in_own_namespace() {
+        let basin = stopped();
+        let _disk = disk_of(&basin);
+        shell(&basin, &format!("rm -r data/*; {MOUNT}"));
+        basin.restart("r1");
+        basin.put("r1", "raw/old", "frame");
+        let new = basin.path("new");
+        let _new = Tmpfs::mount_with(&new, "size=200m");
+        basin.fleet.node("r1").kill();
+        shell(&basin, &format!("cp -a disk {new:?}/store; sleep 0.05"));
+        basin.restart("r1");
+        work(&basin);
+        basin.fleet.node("r1").kill();
+        let swap = format!("umount --lazy data; mount --bind {new:?}/store data");
+        shell(&basin, &format!("cp -a disk/. {new:?}/store; {swap}"));
+        basin.restart("r1");
+        assert!(!is_reported(&basin, "r1"));
+        assert_nothing_is_hidden(&basin);
+        shell(&basin, "umount --lazy data");
+    }
+}
+
+#[test]
+fn a_merge_that_lacked_inodes_is_tried_again() {
+    if in_own_namespace() {
+        let nodes = "[[node]]\nname = 'r{1..2}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 1";
+        let basin = Basin::at_speed(1000.0, nodes);
+        basin.isolate("r1");
+        basin.fleet.node("r1").kill();
+        let disk = basin.fleet.node("r1").dir().join("disk");
+        let _disk = Tmpfs::mount_with(&disk, "size=200m,nr_inodes=300");
+        shell(&basin, MOUNT);
+        basin.restart("r1");
+        put(&basin, "raw/old");
+        basin.fleet.node("r1").kill();
+        shell(&basin, "umount --lazy data");
+        basin.restart("r1");
+        for number in 0..40 {
+            basin.write("large", vec![number; 1_200_000]);
+            basin.until("r1", &format!("put raw/{number} large"), |ran| ran.code == 0);
+        }
+        let fill =
+            "mkdir disk/lost+found; (cd disk/lost+found; seq 300 | xargs touch) 2> /dev/null";
+        shell(&basin, &format!("{fill} || {MOUNT}"));
+        basin.until("r1", "nodes --stale", |it| it.mentions("make room"));
+        shell(&basin, "rm -r disk/lost+found");
+        basin.until("r1", "nodes --stale", |it| it.code == 0 && !it.mentions("store"));
+        basin.run("r1", "ls --stale").says("raw/old").says("raw/39");
+    }
+}
+
+#[test]
+fn the_shipped_unit_starts_no_node_beneath_its_folder_s_disk() {
+    let unit = include_str!("../../../../examples/deploy/corvid.service");
+    let unit = unit.replace("\\\n", " ").replace("$$", "$");
+    let check = unit.lines().find_map(|it| it.strip_prefix("ExecStartPre=+/bin/sh -c ")).unwrap();
+    let starts = |known: &str, active: &str| {
+        let systemctl = format!(
+            r#"systemctl() {{ case "$*" in show*" {known}") echo /file;; show*) ;; *) test "$3" = {active};; esac; }}"#
+        );
+        let script = format!("{systemctl}; eval {check}");
+        Command::new("sh").args(["-c", &script]).status().unwrap().success()
+    };
+    let disk = "var-lib-corvid.mount";
+    assert!(starts("none", "none") && starts(disk, disk));
+    assert!(starts("var-lib-corvid-data.mount", "none"), "the node has a spare store for that");
+    assert!(!starts(disk, "none") && !starts("var.mount", "none"));
+}
+
 /// Release 0.7.0 took a folder of `ReadWritePaths` for a disk.
 #[test]
 fn a_folder_that_an_earlier_release_noted_as_a_disk_keeps_its_store() {

@@ -18,6 +18,8 @@ const FILE: &str = "mount";
 /// A second name of the store's [`MARK`], where the two can be linked. It tells a store that has been deleted or
 /// moved from one that a mount covers.
 const LINK: &str = "mount.mark";
+/// Follows the stamp once the store is closed. A copy that has both lacks nothing.
+const CLOSED: &str = " closed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -30,7 +32,7 @@ pub struct Note {
     folder: Option<String>,
     /// The same for the folder of keys.
     keys: Option<String>,
-    /// What the node wrote into the store's [`MARK`] when it stopped. A copy that has it lacks nothing.
+    /// What the node wrote into the store's [`MARK`] at its last start there. Only a later copy has it too.
     stamp: Option<String>,
     /// The [layers](Table::layers) of `place` in which the node has left a store.
     depths: BTreeSet<usize>,
@@ -74,8 +76,10 @@ impl Note {
             // An operator who has since put a store there, or has copied the whole node, wants it used.
             let born = data.join(FORMAT).metadata().and_then(|it| it.created()).ok();
             let is_copy = born.is_some() && note.keys.is_some() && note.keys != fingerprint(keys);
-            note.disk
-                .take_if(|_| is_copy || file.metadata().and_then(|it| it.modified()).ok() <= born);
+            let is_new = file.metadata().and_then(|it| it.modified()).ok() <= born;
+            if is_copy || is_new || note.after_stamp(data).is_some() {
+                note.disk = None;
+            }
         }
         note
     }
@@ -117,8 +121,7 @@ impl Note {
         let (link, of_keys) = (keys.join(LINK), table.layers(&table.real(keys)).pop());
         // Layers are counted where the keys were. Nor can a store lie beneath the mount that holds its keys.
         let has_moved = self.keys != fingerprint(keys) || layers.last().copied() == of_keys;
-        let has_stamp = |it| fs::read_to_string(data.join(MARK)).is_ok_and(|found| found == it);
-        let is_last_store = self.stamp.take().is_some_and(has_stamp);
+        let is_last_store = self.after_stamp(data).is_some_and(|it| it == CLOSED);
         if place != self.place || has_moved {
             self.depths.clear();
         } else if is_last_store || folder.is_some() && folder == self.folder {
@@ -133,6 +136,8 @@ impl Note {
             let made = File::create(&link).and_then(|_| fs::hard_link(&link, data.join(MARK)));
             _ = made.or_else(|_| fs::remove_file(&link));
         }
+        let stamp = format!("{:016x}", rand::random::<u64>());
+        self.stamp = fs::write(data.join(MARK), &stamp).ok().map(|()| stamp);
         self.depths.retain(|&it| it < depth);
         self.depths.insert(depth);
         self.disk = layers.last().filter(|it| it.point.parent().is_some()).map(|it| Disk {
@@ -144,9 +149,16 @@ impl Note {
     }
 
     /// The node has closed the store that it entered.
-    pub fn leave(&mut self, data: &Path) {
-        let stamp = format!("{:016x}", rand::random::<u64>());
-        self.stamp = fs::write(data.join(MARK), &stamp).ok().map(|()| stamp);
+    pub fn leave(&self, data: &Path) {
+        if let Some(stamp) = &self.stamp {
+            _ = fs::write(data.join(MARK), format!("{stamp}{CLOSED}"));
+        }
+    }
+
+    /// The rest of this store's mark, if that has the node's last stamp.
+    fn after_stamp(&self, data: &Path) -> Option<String> {
+        let stamp = self.stamp.as_ref()?;
+        Some(fs::read_to_string(data.join(MARK)).ok()?.strip_prefix(stamp)?.into())
     }
 
     /// The layer in which the node last ran.
@@ -170,11 +182,11 @@ impl Note {
     /// Needs no room if the file is right already, since the disk may be full.
     pub fn save(&self, keys: &Path) -> io::Result<()> {
         let file = keys.join(FILE);
+        // A start whose disk drops out can leave a store in the bare folder, which must not pass for an operator's.
+        _ = File::open(&file).and_then(|it| it.set_modified(SystemTime::now()));
         if read_toml(&file).unwrap_or(Self::default()) != *self {
             replace_file(&file, &toml::to_string(self).map_err(io::Error::other)?)?;
         }
-        // A start whose disk drops out can leave a store in the bare folder, which must not pass for an operator's.
-        _ = File::open(file).and_then(|it| it.set_modified(SystemTime::now()));
         Ok(())
     }
 }
