@@ -6,4 +6,4 @@
 
 **A likely fix,** which was not tried: if the mark has ended this node's renewals, close the standby with the first pack as its birth. That deletes raw data on a new ground, so it needs the model check of sweeps.
 
-**Test.** [The script](../../tests/bugs/pinned-repeat-undoes-release/README) is expected to fail.
+**Test.** [The script](../../tests/bugs/pinned-repeat-undoes-release/README) showed it in 3 of 6 runs. It is a race, so CI does not run it.
