@@ -8,5 +8,5 @@
 
 **Test.** The script, and `a_corrected_repeat_takes_up_a_redo_when_it_is_revised_again` in crates/core/tests/nodes/standing/renewals/latest.rs.
 
-**Open.** The corrected tasks do not follow by themselves, and a node that has not heard of the correction cannot warn. The home could revise the repeat again unasked, but that forks with a planner's revision or another home's in any cut, and both sides then run.
+**Open.** The corrected tasks do not follow by themselves (`known_issue_a_corrected_repeat_takes_up_a_redo_by_itself`), and a node that has not heard of the correction cannot warn. The home could revise the repeat again unasked, but that forks with a planner's revision or another home's in any cut, and both sides then run.
 That is why [repeats are not revised by their homes](../decisions/repeats-follow-their-inputs.md#options). It was argued, and not built.

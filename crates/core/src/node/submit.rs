@@ -105,7 +105,8 @@ impl Node {
             self.settle();
             return Ok(Reply::Submitted { plan: id, tasks, known_before: true, warnings });
         }
-        let plan = self.plans.brought_up_to_date(&self.cx, plan, None);
+        let findings = &mut Default::default();
+        let plan = self.plans.brought_up_to_date(&self.cx, plan, None, findings);
         let bytes = if plan.def().renewal().is_some() { plan.to_bytes() } else { bytes };
         let Choice { witnesses, mut warnings } = self.weigh(&plan, &apart)?;
 
@@ -135,7 +136,7 @@ impl Node {
         }
         if let Some(repeat) = repeat {
             warnings.extend(self.plans_mut().note_date(&repeat));
-            self.plans_mut().make_repeats(repeat.standing);
+            self.plans_mut().make_repeats(repeat.standing, findings);
         }
         self.cx.push_soon();
         self.settle();

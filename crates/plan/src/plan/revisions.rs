@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-pub use self::choosing::{Chooser, Doings};
+pub use self::choosing::{Chooser, Doings, Verdicts};
 pub use self::drafting::Revised;
 use super::{Plan, PlanDef, PlanError, PlanKey};
 use crate::fleet::Fleet;

@@ -30,6 +30,7 @@ use self::lending::Lending;
 pub use self::lending::{Amendment, Loans, Need, Pass, pieces};
 pub use self::lots::{Cut, LOT_TASKS};
 pub use self::producers::may_run;
+pub use self::renewing::Findings;
 use self::rivals::Rivals;
 pub use self::rivals::is_backed;
 use self::series::Calendar;

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rangemap::RangeSet;
+use rangemap::RangeMap;
 
 use super::{Chain, Directory};
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::deeds::Act;
 use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::node::context::Context;
-use crate::plan::{Chooser, Doings, Plan, Renewal, Repeat, Versions};
+use crate::plan::{Chooser, Doings, Plan, Renewal, Repeat, Verdicts, Versions};
 use crate::time::Millis;
 
 /// The plans that may have newer results for a repeat's inputs.
@@ -19,7 +19,27 @@ pub struct Sources {
     /// Those that it may read.
     redos: BTreeSet<PlanId>,
     /// If there are any, the date and the tasks that are taken back of each plan that bears on them.
-    doings: BTreeMap<PlanId, (Millis, RangeSet<u32>)>,
+    doings: DoingsByPlan,
+}
+
+/// Each run of tasks tells whether they are [left out](Doings::is_left_out).
+type DoingsByPlan = BTreeMap<PlanId, (Millis, RangeMap<u32, bool>)>;
+
+/// What the repeats that one step makes or reviews have found out about redos.
+#[derive(Default)]
+pub struct Findings {
+    /// The plans and doings for which the verdicts hold.
+    basis: (Vec<PlanId>, DoingsByPlan),
+    verdicts: Verdicts,
+}
+
+impl Findings {
+    fn verdicts_on(&mut self, plans: Vec<PlanId>, doings: &DoingsByPlan) -> &mut Verdicts {
+        if (&self.basis.0, &self.basis.1) != (&plans, doings) {
+            *self = Self { basis: (plans, doings.clone()), verdicts: Verdicts::default() };
+        }
+        &mut self.verdicts
+    }
 }
 
 impl Doings for Sources {
@@ -28,7 +48,15 @@ impl Doings for Sources {
     }
 
     fn is_taken_back(&self, task: TaskId) -> bool {
-        self.doings.get(&task.plan).is_some_and(|it| it.1.contains(&task.index))
+        self.doings.get(&task.plan).is_some_and(|it| it.1.contains_key(&task.index))
+    }
+
+    fn is_left_out(&self, task: TaskId) -> bool {
+        self.doings.get(&task.plan).is_some_and(|it| it.1.get(&task.index) == Some(&true))
+    }
+
+    fn is_any_taken_back(&self) -> bool {
+        self.doings.values().any(|it| !it.1.is_empty())
     }
 }
 
@@ -51,11 +79,28 @@ fn redone_prefixes(redo: &Plan) -> impl Iterator<Item = &[u8]> {
     prefixes.map(|it| it.get(redo.def().name.len() + 1..).unwrap_or_default())
 }
 
+/// Whether the name is that of an input in some of these folders of redos. It spares most of a large
+/// redo the search for what they [stand for](Directory::stands_for).
+fn may_redo_input(repeat: &Plan, name: &str, folders: &[String]) -> bool {
+    folders.iter().filter_map(|folder| name.strip_prefix(folder)).any(|old| {
+        repeat.is_written_input(old)
+            || old.rsplit_once('@').is_some_and(|it| repeat.is_written_input(it.0))
+            || may_redo_input(repeat, old, folders)
+    })
+}
+
 impl Directory {
     /// The repeat as it is to be launched. `earlier` is another plan of its standing plan, if it has any.
-    pub fn brought_up_to_date(&self, cx: &Context, repeat: Plan, earlier: Option<&Plan>) -> Plan {
+    pub fn brought_up_to_date(
+        &self,
+        cx: &Context,
+        repeat: Plan,
+        earlier: Option<&Plan>,
+        findings: &mut Findings,
+    ) -> Plan {
         let earlier = earlier.unwrap_or(&repeat);
-        let renewal = self.renewal(cx, &repeat, earlier, &self.sources(cx, &repeat, earlier));
+        let sources = self.sources(cx, &repeat, earlier);
+        let renewal = self.renewal(cx, &repeat, earlier, &sources, findings);
         if renewal.substitutes.is_empty() {
             return repeat;
         }
@@ -140,7 +185,9 @@ impl Directory {
             };
             let cells = cx.ledger.tasks(id, 0..known.header.tasks);
             let taken_back = cells.filter(|it| !it.0.is_empty() && is_taken_back(it.1));
-            sources.doings.insert(id, (self.date(cx, id), taken_back.map(|it| it.0).collect()));
+            let taken_back = taken_back
+                .map(|(tasks, cell)| (tasks, cell.skipped() && cell.results().next().is_none()));
+            sources.doings.insert(id, (self.date(cx, id), taken_back.collect()));
             if known.plan.def().redone().is_some() {
                 let (read, made) = (known.plan.inputs_outline(), known.plan.outputs_outline());
                 let around =
@@ -160,6 +207,7 @@ impl Directory {
         repeat: &Plan,
         earlier: &Plan,
         sources: &Sources,
+        findings: &mut Findings,
     ) -> Renewal {
         let (mut found, mut open) = (BTreeMap::new(), Vec::from_iter(sources.revisions.clone()));
         open.extend(sources.doings.keys());
@@ -184,8 +232,11 @@ impl Directory {
             options
                 .extend(names.filter(|it| repeat.is_written_input(it)).map(|it| (it, [].into())));
         }
+        let folders = sources.redos.iter().filter_map(|id| self.get(id));
+        let folders = Vec::from_iter(folders.map(|it| format!("{}/", it.header.name)));
         for redo in sources.redos.iter().filter_map(|id| found.get(id)) {
-            for name in (0..redo.task_count()).map(|task| redo.name(task)) {
+            let names = (0..redo.task_count()).map(|task| redo.name(task));
+            for name in names.filter(|name| may_redo_input(repeat, name, &folders)) {
                 let names = self.stands_for(&name).into_iter();
                 let mut names =
                     names.take_while(|it| it.1.is_none_or(|it| sources.redos.contains(&it)));
@@ -195,8 +246,9 @@ impl Directory {
                 }
             }
         }
+        let verdicts = findings.verdicts_on(found.keys().copied().collect(), &sources.doings);
         let (mut renewal, mut chooser) =
-            (Renewal::default(), Chooser::new(&versions, sources, &cx.fleet));
+            (Renewal::default(), Chooser::new(&versions, sources, &cx.fleet, verdicts));
         for (written, redos) in options {
             let (before, newest) =
                 (earlier.def().substitute(&written), chooser.choose(&written, &redos));

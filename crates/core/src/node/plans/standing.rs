@@ -18,7 +18,7 @@ use crate::io::{Notice, Order, Refusal, Reply};
 use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::node::directory::{Chain, Numbers, Standing, is_stopped_alone};
+use crate::node::directory::{Chain, Findings, Numbers, Standing, is_stopped_alone};
 use crate::node::signals::Signal;
 use crate::plan::{Plan, Repeat, StandingId};
 use crate::time::{MINUTE, Millis, SECOND};
@@ -92,10 +92,11 @@ impl PlansMut<'_> {
         if self.cx.has_looked_around() {
             next = Millis::MAX;
             self.read_filed_redos();
+            let findings = &mut Findings::default();
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);
-                self.renew_repeats(standing);
-                next = next.min(self.make_repeats(standing).unwrap_or(Millis::MAX));
+                self.renew_repeats(standing, findings);
+                next = next.min(self.make_repeats(standing, findings).unwrap_or(Millis::MAX));
                 self.leave_out_replaced(standing);
             }
         }
@@ -137,7 +138,11 @@ impl PlansMut<'_> {
     }
 
     /// Gives the mission time at which to make the next, if that is up to this node.
-    pub fn make_repeats(&mut self, standing: StandingId) -> Option<Millis> {
+    pub fn make_repeats(
+        &mut self,
+        standing: StandingId,
+        findings: &mut Findings,
+    ) -> Option<Millis> {
         // After a long absence the missed repeats are made a few at a time, and their tasks run late.
         for _ in 0..=MOST_AHEAD {
             let chain = self.plans.standing.chain(standing)?;
@@ -156,7 +161,8 @@ impl PlansMut<'_> {
             // A plan that a planner gave these names already stands in for the repeat.
             let plan = known.plan.repeated(number, &self.cx.fleet)?.ok().filter(is_new);
             if let Some(plan) = plan.filter(|plan| self.has_free_names(plan)) {
-                let plan = self.plans.brought_up_to_date(self.cx, plan, Some(&known.plan));
+                let plan =
+                    self.plans.brought_up_to_date(self.cx, plan, Some(&known.plan), findings);
                 self.note_made(id, number);
                 self.make_repeat(latest, plan, begins);
             }

@@ -18,27 +18,43 @@ pub trait Doings {
     fn date(&self, plan: PlanId) -> Option<Millis>;
     /// Whether it is withdrawn or cancelled.
     fn is_taken_back(&self, task: TaskId) -> bool;
+    fn is_any_taken_back(&self) -> bool;
+    /// Whether one that is taken back is skipped, so that nothing is built on it or waits for it.
+    fn is_left_out(&self, task: TaskId) -> bool;
 }
 
 /// Worst first. A redo is no fitter than those that it is built on.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
+    /// Taken back, which is nothing to its readers.
+    LeftOut,
     TakenBack,
     Outdated,
     Fit,
 }
 
+/// How fit redos' tasks are, by their plain names. One name can be built on a whole redo, so all choices
+/// among the same versions and doings should share these.
+#[derive(Default)]
+pub struct Verdicts(FxHashMap<String, Fitness>);
+
 pub struct Chooser<'a, 'p, D> {
     versions: &'a Versions<'p>,
     doings: &'a D,
     fleet: &'a Fleet,
-    /// By the plain names of redos' tasks.
-    known: FxHashMap<String, Fitness>,
+    known: &'a mut FxHashMap<String, Fitness>,
+    has_revisions: bool,
 }
 
 impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
-    pub fn new(versions: &'a Versions<'p>, doings: &'a D, fleet: &'a Fleet) -> Self {
-        Self { versions, doings, fleet, known: FxHashMap::default() }
+    pub fn new(
+        versions: &'a Versions<'p>,
+        doings: &'a D,
+        fleet: &'a Fleet,
+        Verdicts(known): &'a mut Verdicts,
+    ) -> Self {
+        let has_revisions = versions.plans.iter().any(|it| it.1.def.revision().is_some());
+        Self { versions, doings, fleet, known, has_revisions }
     }
 
     /// The task to read for the plain name `written`, which the `redos` make again under these plain names.
@@ -54,7 +70,9 @@ impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
             return Ok(own);
         }
         if let Some(own) = own {
-            let fitness = if self.reads_replaced(&own) { Fitness::Outdated } else { Fitness::Fit };
+            let is_outdated =
+                self.has_revisions && self.reads_replaced(&own, &self.written_inputs(&own));
+            let fitness = if is_outdated { Fitness::Outdated } else { Fitness::Fit };
             ranked.push((fitness, !self.doings.is_taken_back(own.task), own));
         }
         let rank = |(fitness, is_wanted, it): &(Fitness, bool, Version<'p>)| {
@@ -73,6 +91,9 @@ impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
 
     /// Depth first, since a redo's chains can be longer than the stack.
     fn fitness(&mut self, plain: &str) -> Result<Fitness, Fork> {
+        if !self.has_revisions && !self.doings.is_any_taken_back() {
+            return Ok(Fitness::Fit);
+        }
         // Each redo with its inputs that have yet to be judged.
         let mut path: Vec<(String, Vec<String>)> = Vec::new();
         let mut name = plain.to_owned();
@@ -82,7 +103,9 @@ impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
                 self.known.insert(name.clone(), own);
                 path.push((name, inputs));
             } else if let Some((reader, _)) = path.last() {
-                self.known.insert(reader.clone(), self.known[reader].min(self.known[&name]));
+                if self.known[&name] != Fitness::LeftOut {
+                    self.known.insert(reader.clone(), self.known[reader].min(self.known[&name]));
+                }
             } else {
                 return Ok(self.known[&name]);
             }
@@ -93,21 +116,25 @@ impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
 
     /// How fit a redo's task is by itself, and its inputs that redos make.
     fn judge(&self, plain: &str) -> Result<(Fitness, Vec<String>), Fork> {
-        let is_wanted = |it: &Version<'p>| {
-            !self.doings.is_taken_back(it.task)
-                && !self.doings.is_taken_back(self.versions.written(it).task)
-        };
-        let Some(redo) = self.versions.latest(plain)?.filter(is_wanted) else {
+        let Some(redo) = self.versions.latest(plain)? else {
             return Ok((Fitness::TakenBack, Vec::new()));
         };
-        let is_outdated = self.reads_replaced(&redo) || self.is_overtaken(plain, &redo)?;
-        let mut inputs = self.versions.inputs_as_written(redo.task, redo.plan);
+        let tasks = [redo.task, self.versions.written(&redo).task];
+        if let Some(task) = tasks.into_iter().find(|&it| self.doings.is_taken_back(it)) {
+            let is_left_out = self.doings.is_left_out(task);
+            return Ok((
+                if is_left_out { Fitness::LeftOut } else { Fitness::TakenBack },
+                Vec::new(),
+            ));
+        }
+        let mut inputs = self.written_inputs(&redo);
+        let is_outdated = self.has_revisions
+            && (self.reads_replaced(&redo, &inputs) || self.is_overtaken(plain, &redo)?);
         inputs.retain(|it| self.redone(it).is_some());
         Ok((if is_outdated { Fitness::Outdated } else { Fitness::Fit }, inputs))
     }
 
-    fn reads_replaced(&self, Version { task, plan, .. }: &Version<'p>) -> bool {
-        let written = self.versions.inputs_as_written(*task, plan);
+    fn reads_replaced(&self, Version { task, plan, .. }: &Version<'p>, written: &[String]) -> bool {
         let mut inputs = written.iter().zip(plan.inputs(task.index));
         inputs.any(|(written, read)| self.versions.current(written).is_ok_and(|it| it != read))
     }

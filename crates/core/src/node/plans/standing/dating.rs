@@ -80,7 +80,7 @@ impl PlansMut<'_> {
                 self.date(standing, if is_possible { by_wall } else { by_running });
             }
             // Other nodes get the true date with the next repeat.
-            self.make_repeats(standing);
+            self.make_repeats(standing, &mut Default::default());
             self.plans.standing.review_soon();
         }
     }

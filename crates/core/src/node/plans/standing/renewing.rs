@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::ids::PlanId;
-use crate::node::directory::Entry;
+use crate::node::directory::{Entry, Findings};
 use crate::node::plans::PlansMut;
 use crate::plan::{Renewal, StandingId};
 
@@ -60,7 +60,7 @@ impl PlansMut<'_> {
     }
 
     /// Makes those repeats again that this node answers for, and that would read a replaced result.
-    pub(super) fn renew_repeats(&mut self, standing: StandingId) {
+    pub(super) fn renew_repeats(&mut self, standing: StandingId, findings: &mut Findings) {
         if !self.plans.has_revisions() && self.plans.standing.redos.is_empty() {
             return;
         }
@@ -79,7 +79,7 @@ impl PlansMut<'_> {
             let sources = self.plans.sources(self.cx, &old, &old);
             let renewal = match known.remove(&id) {
                 Some((same, renewal)) if same == sources => renewal,
-                _ => self.plans.renewal(self.cx, &old, &old, &sources),
+                _ => self.plans.renewal(self.cx, &old, &old, &sources, findings),
             };
             if !self.would_read_otherwise(id, &renewal) {
                 wanted.insert(id, (sources, renewal));

@@ -1,6 +1,7 @@
 //! Which of an input's revisions and redos the coming repeats read, and which a release leaves for them.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Sealing;
 use corvid_core::ledger::Shard;
 use corvid_core::ledger::deeds::Deeds;
 use corvid_core::ledger::runs::Shared;
@@ -242,23 +243,59 @@ fn a_release_leaves_the_redo_that_only_a_repeat_yet_to_be_made_will_read() {
     assert!(bench.run_until(|it| it.hosts[0].node.locate("b/table/22/1").is_none()));
 }
 
+/// Gives what the corrected task reads.
+fn correct_second_repeat(bench: &mut Bench) -> String {
+    let repeat = Repeat { variable: "sol".into(), period: SOL, ..Repeat::default() };
+    let map = BlockDef { args: vec!["special".into()], ..block("map/{sol}", 1, &["table"], false) };
+    let file = Draft::from_iter([map]).into_standing("daily".into(), vec![], repeat, &bench.fleet);
+    let plan = maker(bench, "map/2/1").unwrap().plan;
+    bench.hosts[0].node.revise(bench.now, plan, file.unwrap().into_def()).unwrap();
+    input_of_second_repeat(bench)
+}
+
+fn input_of_second_repeat(bench: &Bench) -> String {
+    input(bench, &bench.hosts[0].node.inspect(0).latest("map/2/1").unwrap())
+}
+
 #[test]
 fn a_corrected_repeat_takes_up_a_redo_when_it_is_revised_again() {
     let mut story = Story::with_repeats();
-    let repeat = Repeat { variable: "sol".into(), period: SOL, ..Repeat::default() };
-    let map = BlockDef { args: vec!["special".into()], ..block("map/{sol}", 1, &["table"], false) };
-    let file =
-        Draft::from_iter([map]).into_standing("daily".into(), vec![], repeat, &story.bench.fleet);
-    let file = file.unwrap().into_def();
-    for read in ["table", "fix/table"] {
-        let (now, bench) = (story.bench.now, &mut story.bench);
-        let plan = maker(bench, "map/2/1").unwrap().plan;
-        bench.hosts[0].node.revise(now, plan, file.clone()).unwrap();
-        let latest = bench.hosts[0].node.inspect(0).latest("map/2/1").unwrap();
-        assert_eq!(input(bench, &latest), read);
-        if read == "table" {
-            story.redo("table", "fix");
-            assert!(story.warnings.concat().contains("of daily-2 still"), "{:?}", story.warnings);
-        }
+    assert_eq!(correct_second_repeat(&mut story.bench), "table");
+    story.redo("table", "fix");
+    assert!(story.warnings.concat().contains("of daily-2 still"), "{:?}", story.warnings);
+    assert_eq!(correct_second_repeat(&mut story.bench), "fix/table");
+}
+
+#[test]
+#[should_panic(expected = "the correction misses the redo")]
+fn known_issue_a_corrected_repeat_takes_up_a_redo_by_itself() {
+    let mut story = Story::with_repeats();
+    correct_second_repeat(&mut story.bench);
+    story.redo("table", "fix");
+    assert_eq!(input(&story.bench, "map/3/1"), "fix/table");
+    assert_eq!(input_of_second_repeat(&story.bench), "fix/table", "the correction misses the redo");
+}
+
+#[test]
+fn an_order_for_a_skipped_task_does_not_take_back_the_gather_that_left_it_out() {
+    for order in [Order::Cancel, Order::Withdraw { reason: "-".into(), successor: None }] {
+        let mut story = Story::new(false);
+        let tile = block("tile", 1, &["never/{i}"], false);
+        let mosaic = BlockDef { gather: true, ..block("mosaic", 1, &["tile/1", "dark"], false) };
+        let base = story.bench.submit(0, &plan(0..4, vec![tile, mosaic]));
+        let seal = Sealing { prefix: "never/".into(), empty: true, partial: true };
+        story.bench.command(0, Command::Seal(seal)).unwrap();
+        story.sign(0, base);
+        let blocks = [block("map/{sol}", 1, &["mosaic/1"], false)];
+        let daily = standing(&story.bench, "daily", blocks.into_iter());
+        let daily = story.bench.submit(0, daily.def());
+        story.sign(0, daily);
+        story.redo("tile/1", "fix");
+        assert!(is_accepted(&story.bench, "fix/mosaic/1"));
+        let tile = story.task(0, "fix/tile/1");
+        let order = Command::Order { plan: tile.plan, tasks: vec![tile.alone()], order };
+        story.bench.command(0, order).unwrap();
+        pass(&mut story.bench, 1);
+        assert_eq!(input(&story.bench, "map/14/1"), "fix/mosaic/1");
     }
 }
