@@ -158,9 +158,8 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         return Err(view::catching_up());
     }
     let dataset = chosen?;
-    // Only its plan tells what it was built on, and whether it needs a second run.
-    let plan = dataset.item.lineage().map(|made| made.task.plan);
-    if let Some(plan) = plan.filter(|&plan| !query.stale && node.plan(plan).is_none()) {
+    let made = dataset.item.lineage().filter(|_| !query.stale);
+    if let Some(plan) = made.and_then(|made| node.unread_plan_behind(made.task)) {
         let name = &query.name;
         let message = format!(
             "catching up: plan {plan} has not all reached this node, so it cannot tell whether \

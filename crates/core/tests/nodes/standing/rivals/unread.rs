@@ -64,3 +64,29 @@ fn a_lost_plan_holds_up_no_namesake_of_another_size() {
 fn known_issue_nor_one_of_the_same_size() {
     assert!(is_accepted_beside_a_lost_namesake(2), "it waits for the lost definition");
 }
+
+#[test]
+fn a_result_is_held_back_while_it_may_be_built_on_a_withdrawn_task_of_an_unread_plan() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(1, "raw/1", "frame");
+    let blocks = [("route", "mesh/1"), ("drive", "route/1"), ("tile", "raw/1"), ("map", "tile/1")];
+    let blocks = blocks.map(|(name, input)| block(name, 1, &[input], false));
+    let readers = bench.submit(0, &plan(0..4, blocks.into()));
+    work(&mut bench);
+    regroup(&mut bench, &[]);
+    let unread = bench.submit(0, &file_of("", &[]));
+    for is_withdrawn in [false, true] {
+        if is_withdrawn {
+            let order = Order::Withdraw { reason: "-".into(), successor: None };
+            let tasks = vec![TaskId { plan: unread, index: 0 }.alone()];
+            bench.command(0, Command::Order { plan: unread, tasks, order }).unwrap();
+        }
+        tell_all_but_the_definition(&mut bench, unread, &[1]);
+        let node = bench.hosts[1].node.inspect(0);
+        let awaited =
+            [0, 1, 2, 3].map(|index| node.unread_plan_behind(TaskId { plan: readers, index }));
+        let expected = is_withdrawn.then_some(unread);
+        assert_eq!(awaited, [expected, expected, None, None]);
+    }
+}
