@@ -38,6 +38,31 @@ fn a_redo_of_whole_blocks_keeps_their_templates() {
 }
 
 #[test]
+fn a_redo_with_templates_is_of_the_same_file_as_one_that_is_spelled_out() {
+    let new = redo(&sol(6_000, "x"), 0..6_000).unwrap();
+    for (last, is_same) in [("x", true), ("y", false)] {
+        let row = |task: u32| {
+            let mut row = BlockDef {
+                inputs: new.inputs(task),
+                each: Vec::new(),
+                ..new.def().blocks[task as usize / 6_000].clone()
+            };
+            (row.name, row.args) = (new.name(task), new.args(task));
+            if task == 5_999 {
+                row.args[1] = last.into();
+            }
+            row
+        };
+        let def = PlanDef { blocks: (0..=6_000).map(row).collect(), ..new.def().clone() };
+        let old = Plan::from_bytes(&def.to_bytes(), &fleet()).unwrap();
+        assert_eq!(
+            [old.is_same_file(&new, &fleet()), new.is_same_file(&old, &fleet())],
+            [is_same; 2]
+        );
+    }
+}
+
+#[test]
 fn a_redo_spells_out_a_block_whose_inputs_no_template_gives() {
     let old = sol(7_000, "x");
     // The gather's first and last inputs are redone, and one between them is not.
