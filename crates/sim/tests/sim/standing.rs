@@ -16,6 +16,14 @@ use crate::{FAST, MB, Outcome, audited};
 const FRAMES: u64 = 4;
 const TEAM: [&str; 2] = ["rover-3", "rover-4"];
 
+fn frames_of(sol: u64) -> String {
+    let (from, to) = (sol * SOL / 1000, (sol * SOL + HOUR) / 1000);
+    format!(
+        "[[produce]]\nnode = 'rover-4'\nname = 'raw/sol-{sol}/{{i}}'\nsize = '1 MB'\n\
+         each = {{ i = '1..{FRAMES}' }}\nfrom = '{from}s'\nto = '{to}s'"
+    )
+}
+
 /// `plan-0` meshes the frames that rover-4 takes in the first hour of each sol. All nodes are linked.
 fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
     let plan = format!(
@@ -27,11 +35,7 @@ fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
     let mut script =
         Script::new().lasting("20 sol").rovers(4, "64 GB").landers(3).submit("lander-1", &plan);
     for sol in 0..14 {
-        let (from, to) = (sol * SOL / 1000, (sol * SOL + HOUR) / 1000);
-        script = script.with(&format!(
-            "[[produce]]\nnode = 'rover-4'\nname = 'raw/sol-{sol}/{{i}}'\nsize = '1 MB'\n\
-             each = {{ i = '1..{FRAMES}' }}\nfrom = '{from}s'\nto = '{to}s'"
-        ));
+        script = script.with(&frames_of(sol));
     }
     let mut world = script.with(blocks).start();
     world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
@@ -248,12 +252,11 @@ fn a_standing_plan_outlives_its_home() -> Outcome {
 #[test]
 fn a_standing_plan_goes_on_after_a_pause_in_which_its_home_was_lost() -> Outcome {
     let pause = "[[cancel]]\nat = '1m'\nnode = 'lander-1'\nplan = 'plan-0-8..17'";
-    let mut world = survey("", "20h", pause);
+    let mut world = survey("", "20h", &format!("{pause}\n{}", frames_of(18)));
     world.run_until(10 * SOL)?;
     world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
-    world.run_until(12 * SOL)?;
-    assert_eq!(plans(&world, world.ids(["lander-2"])[0])[7..9], ["plan-0-7", "plan-0-18"]);
-    assert_eq!(on_time::<12>(&audited(world))[7..], [FRAMES, 0, 0, 0, 0]);
+    world.run_until(19 * SOL)?;
+    assert_eq!(on_time::<19>(&audited(world))[8..], [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, FRAMES]);
     Ok(())
 }
 
