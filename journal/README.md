@@ -36,6 +36,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [A short manual](decisions/a-short-manual.md)
 - [A stand-in for `/tmp`](decisions/a-stand-in-for-tmp.md)
 - [A team's runway](decisions/a-teams-runway.md)
+- [A third copy counts by its holder's own word](decisions/a-holders-own-word.md)
 - [A time on every dataset](decisions/a-time-on-every-dataset.md)
 - [Accelerators: counted like memory, and opened in the sandbox](decisions/devices.md)
 - [Acceptance by terms](decisions/acceptance-by-terms.md)
@@ -47,6 +48,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Anti-entropy: agreeing on millions of tokens in one contact](decisions/anti-entropy.md)
 - [Auditing real processes](decisions/real-process-audit.md)
 - [Authors and read-only credentials](decisions/two-teams-on-one-fleet.md)
+- [Bulk is paced, so that tokens overtake it](decisions/bulk-is-paced.md)
 - [Bundles: a program with its dependencies](decisions/bundles.md)
 - [Bystanders hear of a flood in batches](decisions/bystanders.md)
 - [Changing the fleet while it is partitioned](decisions/changing-the-fleet.md)
@@ -63,6 +65,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Driving the core without waiting for the disk](decisions/driver.md)
 - [Editions: a gather's result from what has come](decisions/editions.md)
 - [Escrow of the right to accept](decisions/escrow-of-acceptance.md)
+- [Every fact goes to every node](decisions/every-fact-to-every-node.md)
 - [Every script runs twice](decisions/every-script-runs-twice.md)
 - [Every wait on something outside the node has an end](decisions/waits-on-the-outside.md)
 - [Failure is voted on](decisions/failure-is-voted-on.md)
@@ -85,11 +88,14 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Moving whole chains](decisions/whole-chains.md)
 - [Names with two sources, and what is built on them](decisions/names-with-two-sources.md)
 - [One file across a rollout](decisions/one-file-across-a-rollout.md)
+- [One judge for a try, and lessons that outlast a shutdown](decisions/one-judge-for-a-try.md)
+- [One ladder makes room](decisions/one-ladder.md)
 - [One table of shards, and one migration](decisions/one-migration.md)
 - [One trace says how a result stands](decisions/how-a-result-stands.md)
 - [One word for one thing](decisions/one-word-for-one-thing.md)
 - [Other kinds on a running node, and versions side by side](decisions/kinds-without-a-restart.md)
 - [Overtaking, and not waiting for a chosen peer](decisions/overtaking.md)
+- [Passes over large items go in steps](decisions/passes-over-large-items.md)
 - [Passing urgency task by task](decisions/urgency-by-task.md)
 - [Pausing a run](decisions/pausing-a-run.md)
 - [Payload, and urgent results](decisions/payload-and-urgent-results.md)
@@ -136,6 +142,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The paths that a task is given](decisions/the-outputs-name.md)
 - [The real API in the simulator](decisions/the-api-in-the-simulator.md)
 - [The references for commands and calls are generated](decisions/generated-references.md)
+- [The rounds of a repeat are one class](decisions/rounds-are-one-class.md)
 - [The simulator and the swarm](decisions/swarm.md)
 - [The state machine is four crates](decisions/four-crates.md)
 - [The status of a revised plan](decisions/status-of-a-revised-plan.md)
@@ -166,8 +173,12 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Where a second run is made, and what it costs](decisions/where-a-second-run-is-made.md)
 - [Where bytes live](decisions/store.md)
 - [Which bytes cross which link](decisions/hauling.md)
+- [Which names a node asks for](decisions/windows.md)
 - [Which open rows are limits, and which are bugs](decisions/limits-and-bugs.md)
 - [Which packs a backlog sends first](decisions/backlog.md)
+- [Which results are in doubt, and who flags them](decisions/doubts.md)
+- [Which store a node runs on](decisions/which-store-a-node-runs-on.md)
+- [Which version of an input a repeat reads](decisions/which-input-is-the-latest.md)
 - [Who runs what: pushing work, pulling it, and how far to trust a rover](decisions/sharing.md)
 - [Who sent the signal](decisions/who-sent-the-signal.md)
 - [Who votes on one rover's urgent plan](decisions/urgent-plans-of-one-rover.md)
@@ -219,6 +230,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - ["Every known pack is on two nodes" while results were lost](bugs/open-pack-gives-all-clear.md)
 - ["Only one copy" counted more datasets than it listed (W4)](bugs/w4-only-one-copy-count.md)
 - [`*` in the working folder matches a folder that the program did not make](bugs/link-in-working-folder.md)
+- [`--json` dropped warnings](bugs/json-drops-warnings-of-wait-and-try.md)
 - [`--json` printed two values, half a value or none](bugs/json-output-not-one-value.md)
 - [`--latest` served a redo that was built on a replaced result](bugs/outdated-redo-passes-for-latest.md)
 - [`--rekey` revoked the wrong key](bugs/rekey-revokes-wrong-key.md)
@@ -232,6 +244,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`fsck` took a plain power cut for damage](bugs/fsck-calls-power-cut-damage.md)
 - [`get --best` hid a withdrawal](bugs/best-hides-withdrawal.md)
 - [`get --best` refused a sound edition](bugs/best-refuses-sound-edition.md)
+- [`get --follow --latest` could end just as a revision arrived](bugs/follow-ends-as-revision-arrives.md)
 - [`get --follow` gave up on a result that was arriving](bugs/follow-gives-up-on-arriving-result.md)
 - [`get --follow` waited for ever for a released result](bugs/follow-never-ends-after-release.md)
 - [`get --force` merged names that differ in case](bugs/get-force-merges-names-by-case.md)
@@ -247,8 +260,10 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --plan` exited 2 when every task was skipped](bugs/get-plan-fails-when-all-skipped.md)
 - [`get --plan` wrote another plan's result](bugs/get-plan-writes-twins-result.md)
 - [`get` waited for a result that the feed had announced](bugs/get-refuses-result-after-its-event.md)
+- [`heard` left out the time for which all were off](bugs/heard-leaves-out-time-off.md)
 - [`init` checked no change that was made in the signed file itself](bugs/init-in-place-skips-role-check.md)
 - [`init` could sign a torn bundle](bugs/init-signs-torn-bundle.md)
+- [`init` signed another bundle for unchanged files, whose parts no node had](bugs/first-init-stops-python-bundles.md)
 - [`init` signed folders of a bundle that never existed together](bugs/bundle-torn-between-folders.md)
 - [`init` undid an interrupted rekey or retirement](bugs/cut-rekey-keeps-old-key.md)
 - [`ls --unsaved` left out accepted results](bugs/unsaved-omits-accepted-results.md)
@@ -257,34 +272,47 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`put --wait` said "saved" of a released copy](bugs/put-wait-saved-on-released-copy.md)
 - [`put --wait` waited for ever for data that had drained](bugs/put-wait-misses-drained-data.md)
 - [`retire` takes a node for lost while its letters still come](bugs/retire-ignores-letters.md)
+- [`status` behind a chain of plans was quadratic](bugs/status-of-chained-plans-is-quadratic.md)
 - [`tar x` fails in a task on a node that runs as root](bugs/tar-fails-under-root.md)
 - [`tasks` called an empty result full](bugs/tasks-call-empty-result-full.md)
+- [`try` made an input that the fleet leaves empty](bugs/try-remakes-empty-input.md)
+- [`try` took an input that it had not waited for as empty](bugs/try-takes-saved-input-for-absent.md)
 - [`usage` counted copies as datasets](bugs/usage-counts-copies-as-datasets.md)
 - [`verify` tasks that had one result, and failed elsewhere, were run without end](bugs/unverified-result-excuses-failures.md)
 - [`wait --latest` ended while a revision was on its way](bugs/wait-latest-ends-at-revision.md)
 - [`wait` missed an input that was lost between two runs](bugs/wait-misses-input-lost-between-runs.md)
 - [`wait` never ended for a gather of a repeat that was cancelled before it was made](bugs/wait-behind-unmade-repeat.md)
+- [`where` left a result unmarked on a node that lacks it](bugs/where-hides-withdrawal.md)
 - [`why` listed pins on retired nodes](bugs/why-lists-retired-pins.md)
+- [`{bundle}` was a link, which `find` does not follow](bugs/bundle-path-is-a-link.md)
 - [`{inputs}` inside a word stayed as text](bugs/inputs-inside-word-not-expanded.md)
 - [`{output}` in a kind's environment gave an empty accepted result](bugs/output-in-environment-empties-result.md)
 - [A 64-bit seed in hexadecimal reached its program rounded](bugs/hex-seed-becomes-a-fraction.md)
+- [A `distrust` flagged older outputs that are sent on request](bugs/distrust-flags-older-on-request.md)
+- [A `distrust` sent a task's token to a dead host](bugs/distrust-sends-token-to-dead-host.md)
 - [A `readable` mount that hangs holds a slot past the time limit](bugs/hung-readable-holds-slot.md)
 - [A backup from before the upgrade made a seal short](bugs/pre-upgrade-backup-seals-short.md)
 - [A bad first sector of the database stopped every start](bugs/bad-first-sector-stops-node.md)
 - [A bad inode of the log stopped every start](bugs/bad-log-inode-stops-node.md)
 - [A bad sector under `FORMAT` or `commits` stopped a node](bugs/bad-sector-under-format-stops-node.md)
+- [A bad sector under a large input cut a sure run](bugs/bad-sector-cuts-large-input.md)
 - [A bad sector under a last copy blocked its task and a repeated put for good](bugs/bad-sector-blocks-rerun-and-put.md)
+- [A bare comma before `notes` cut a cell](bugs/comma-before-notes-cuts-cell.md)
 - [A bundle that root copied with its owner](bugs/bundle-copied-with-its-owner.md)
 - [A bundle turned off the vouch for a kind's installed files](bugs/bundle-skips-vouching.md)
 - [A bundle's files seem to lie on another device than its folders](bugs/bundle-files-on-another-device.md)
+- [A bundle's inode numbers did not fit 32 bits, or a float](bugs/bundle-inodes-are-too-wide.md)
 - [A bundle's new version waits for a vouch that the node does not ask for](bugs/bundle-waits-for-unasked-vouch.md)
 - [A bundle's parts go to nodes that have the bundle](bugs/bundle-parts-drain.md)
 - [A bystander's old fleet file let one node outvote its whole run](bugs/old-fleet-file-lets-one-node-outvote.md)
 - [A cancel for the losing id of a file missed the winner's revision](bugs/rivals-cancel-misses-revised-task.md)
-- [A cancel is lost while a revision is on its way (open)](bugs/cancel-lost-behind-revision.md)
 - [A cancel missed the successor of an accepted task](bugs/cancel-misses-rerun-of-accepted.md)
 - [A cancel that crossed a revision was lost](bugs/cancel-lost-to-upstream-revision.md)
+- [A cancel was lost when its repeat was made again twice](bugs/twice-remade-repeat-loses-cancel.md)
+- [A cancel was lost while a revision was on its way](bugs/cancel-lost-behind-revision.md)
 - [A checkpoint could keep what a rotted program had made](bugs/checkpoint-keeps-rot.md)
+- [A checkpoint kept the listing that made its try void](bugs/resume-keeps-spoilt-listing.md)
+- [A checkpoint outlasted an update of the settings that its task reads](bugs/etc-update-mixes-checkpoint.md)
 - [A checkpoint outlived an update of the system](bugs/system-update-mixes-checkpoint.md)
 - [A chmod of both folders makes the next seal wait for every node](bugs/chmod-makes-seal-wait.md)
 - [A clash went unflagged where only rovers link a large fleet's landers](bugs/clash-across-rovers-in-a-large-fleet.md)
@@ -292,10 +320,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A clock that was sols ahead ran a revised repeat early](bugs/doubted-clock-runs-revised-repeat-early.md)
 - [A closed `/tmp` cut both runs](bugs/closed-tmp-cuts-both-runs.md)
 - [A closed pipe turned a failure into exit 0](bugs/closed-pipe-turns-failure-into-0.md)
+- [A contact stopped after 2,048 packs](bugs/contact-stops-after-2048-packs.md)
 - [A copied program turned off the vouch for a kind's installed files](bugs/copied-program-skips-vouching.md)
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
+- [A corrected repeat does not follow a redo of its input (partly fixed)](bugs/revised-repeat-misses-redo.md)
+- [A correction of a repeat was lost when that was made again several times](bugs/remade-repeat-loses-correction.md)
+- [A covered store that did not fit beside the keys stayed hidden](bugs/small-root-leaves-store-covered.md)
 - [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
 - [A cut archive was taken, and a whole one was not found in place](bugs/tar-trees-misjudged.md)
 - [A cut copy of the fleet file stopped a node at its next start](bugs/cut-copy-of-fleet-file-stops-node.md)
@@ -304,10 +336,13 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A cut-off team accepted nothing if one of its rovers was off as the cut began](bugs/rover-off-costs-team-its-votes.md)
 - [A cut-off team does not accept some of its own plans](bugs/team-waits-for-some-of-its-plans.md)
 - [A cut-off team that had lost a rover accepted nothing after a restart](bugs/retired-mate-seats-outsider.md)
+- [A dead disk behind an automount kept a node down for 16 minutes](bugs/automount-keeps-node-down.md)
 - [A delivered result could not be read once a duplicate was accepted](bugs/delivered-result-unreadable-after-duplicate.md)
 - [A delivered result could not be read](bugs/delivered-event-not-readable.md)
 - [A delivered result on a flagged input is never announced](bugs/unconfirmed-result-unreadable-on-its-node.md)
 - [A destroyed witness that wrote letters delays the next term by a sol](bugs/dead-writer-delays-a-term.md)
+- [A detour between two landers carried no tokens](bugs/detour-carries-no-tokens.md)
+- [A disk that came back read-only kept its rover down](bugs/failed-disk-ends-spare-store.md)
 - [A disk that was mounted after the start lost what the node then confirmed](bugs/late-mount-loses-confirmed-puts.md)
 - [A displaced input was not fetched again before a cut](bugs/displaced-input-not-fetched-before-cut.md)
 - [A disputed task read `failed`, and ran again](bugs/disagreement-reads-failed-and-runs-again.md)
@@ -319,20 +354,25 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A failed try was resumed from its own checkpoint, and accepted](bugs/failed-run-resumes-and-is-accepted.md)
 - [A far rover made a second plan of a file whose plan it listed](bugs/far-rover-doubles-known-plan.md)
 - [A far rover sealed a folder of results, and their readers were skipped](bugs/far-seal-skips-readers-of-results.md)
+- [A far rover was taken for gone](bugs/far-rover-taken-for-gone.md)
 - [A feed event was not marked if only an equal twin was withdrawn](bugs/feed-misses-withdrawn-twin.md)
 - [A few seconds of read errors at a start erased a sound store](bugs/read-errors-at-start-erase-store.md)
+- [A few wide gathers filled their node's memory, at every start](bugs/wide-gathers-fill-nodes-memory.md)
 - [A file that could not be opened counted as a copy](bugs/denied-file-counts-as-copy.md)
+- [A file that only dropped a task was refused](bugs/known-drop-crossing-revision-refused.md)
 - [A finished plan's outlook put late tasks in the wrong priority (W5)](bugs/w5-late-count-spread-evenly.md)
 - [A fleet file that was copied by hand was never synced](bugs/copied-fleet-file-never-synced.md)
 - [A fleet file that was copied to one node reached all](bugs/copy-to-one-node-reaches-all.md)
 - [A fleet of over 128 nodes missed a clash with stranded data](bugs/large-fleet-misses-stranded-clash.md)
 - [A fleet of three nodes missed a name that was put twice](bugs/three-nodes-miss-stranded-clash.md)
 - [A folder in a closed `/tmp` cut both runs](bugs/closed-tmp-subfolder-cuts-both-runs.md)
+- [A follower went on with a revoked credential](bugs/follow-outlives-its-credential.md)
 - [A full `/tmp` cut both runs](bugs/full-tmp-cuts-both-runs.md)
 - [A full archive blocked repairs through its relay](bugs/full-archive-blocks-repair-by-relay.md)
 - [A full disk kept sent packs off the list](bugs/full-disk-seals-short.md)
 - [A full host fetched inputs for ever, and ran nothing](bugs/inputs-drive-each-other-out.md)
 - [A full rover had two empty landers delete pinned data](bugs/full-rover-deletes-landers-copies.md)
+- [A full rover refuses a repeat whose pack has a released item](bugs/released-neighbour-refuses-repeat.md)
 - [A gate rounded large whole numbers](bugs/gate-rounds-large-whole-numbers.md)
 - [A gate takes two spellings of one large float for two numbers](bugs/gate-takes-one-float-for-two.md)
 - [A gather got no edition without the input of its priority](bugs/sealed-out-priority-stops-editions.md)
@@ -342,51 +382,77 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A gather's folder deleted the results that it gathered](bugs/follow-deletes-written-results.md)
 - [A gather's known mismatch was not flagged](bugs/gather-hides-known-mismatch.md)
 - [A group that has a plan without its tokens runs cancelled tasks](bugs/presumed-tokens-run-cancelled-tasks.md)
+- [A half-heard plan blocks the acceptance of another of its name (partly fixed)](bugs/unread-namesake-blocks-acceptance.md)
 - [A held opening failed a sound program](bugs/held-opening-fails-sound-program.md)
 - [A home that forgot its takeover never announced its stowed results](bugs/rolled-back-heir-announces-nothing-stowed.md)
 - [A home without slots gives its tokens to a node that is cut off](bugs/idle-home-gives-tokens-to-absent.md)
 - [A keeper that restarted deleted first what had just been held](bugs/restart-forgets-end-of-hold.md)
 - [A kill during a suspension went unseen](bugs/kill-during-suspension-unseen.md)
+- [A kill during the move of a covered store made the node merge it into itself](bugs/cut-move-merges-store-into-itself.md)
 - [A kill during the upgrade made a later seal short](bugs/killed-upgrade-seals-short.md)
+- [A kill late in the move of a covered store stopped every start](bugs/cut-move-leaves-no-store.md)
 - [A lander deleted pinned data for transfers that had yet to come](bugs/room-for-transfers-that-never-come.md)
+- [A lander of the same basin kept third copies from going to another](bugs/basin-rule-blocks-third-copy.md)
 - [A lander that became a relay kept what it had stowed](bugs/new-relay-keeps-stowed-data.md)
 - [A lander that was met once is no way up](bugs/lapsed-links-are-no-way-up.md)
+- [A lander with pins turned frames away, and kept its third copies](bugs/pins-keep-third-copies-from-going.md)
 - [A large checkpoint was unpacked into memory](bugs/resume-unpacks-checkpoint-into-memory.md)
 - [A large fleet's counts of losses passed for whole](bugs/large-fleet-counts-only-near-losses.md)
+- [A large plan stopped a node's letters for good](bugs/large-plans-stop-letters-for-good.md)
 - [A large put crawled on a file system full of small released packs](bugs/large-put-crawls-on-full-file-system.md)
+- [A large put held up tokens](bugs/large-put-holds-up-tokens.md)
+- [A large redo froze the home of a standing plan](bugs/redo-freezes-home-of-repeats.md)
+- [A large redo that was given on both sides of an upgrade was accepted twice](bugs/large-redo-accepted-twice-in-upgrade.md)
 - [A last copy waited 29 hours for a lander (K13)](bugs/k13-a-last-copy-waited-for-a-lander.md)
 - [A late check missed a killed step](bugs/late-check-misses-killed-step.md)
 - [A late input sent a skipped gather back to wait for a finding that cannot come](bugs/late-frame-revives-gated-gather.md)
 - [A late retry was misjudged on a node that knew no later repeat](bugs/late-retry-of-repeat-misjudged.md)
 - [A later mount was not read-only for tasks](bugs/later-mount-not-read-only.md)
 - [A later revision swapped a version that a corrected file names, if another of its inputs was given the same tag](bugs/corrected-file-loses-named-version.md)
+- [A lease on a far rover's clock began again](bugs/far-lease-clock-unheard.md)
 - [A lease on a forgotten clock revived a dead node](bugs/dead-node-heard-just-now.md)
 - [A letter from a disk that is lost reads as saved](bugs/saved-by-a-letter-from-a-lost-disk.md)
 - [A letter that is copied out of order is refused before it is whole](bugs/holey-letter-refused-at-once.md)
 - [A library with two resolutions lost its coarse bands](bugs/classify-drops-coarse-bands.md)
+- [A limit on processes that was set above a running node went unseen](bugs/slice-limit-cuts-accepted-run.md)
 - [A limit that the node inherited cut a run](bugs/inherited-limit-cuts-sure-run.md)
+- [A link in a followed folder ended the follower](bugs/follow-exits-2-after-storing.md)
+- [A link in an outbox made the node overwrite another file](bugs/outbox-draft-follows-link.md)
+- [A list in an input hid unread data](bugs/wait-misses-unread-behind-list.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
+- [A lone home waits for holders that cannot know of its plan (open)](bugs/cut-off-home-waits-for-absent-holders.md)
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
 - [A losing rival's task stayed saved](bugs/outvoted-task-stays-saved.md)
 - [A lost plan stopped every release](bugs/lost-plan-blocks-all-releases.md)
 - [A lost run counted as too large, on the word of an estimate](bugs/lost-run-counts-as-too-large.md)
+- [A lost third copy still counted](bugs/wiped-third-copy-still-counts.md)
 - [A mail folder that is moved away is not made again](bugs/moved-outbox-never-made-again.md)
 - [A mark revived an outdated acknowledgment](bugs/mark-revives-outdated-acknowledgment.md)
 - [A marked result never reached its new home](bugs/marked-result-never-reaches-home.md)
+- [A mate's result takes a rover's two days (open)](bugs/mates-result-takes-two-days.md)
+- [A merge left out a rotten put without a word](bugs/merge-drops-rotten-put-unlogged.md)
+- [A merge that lacked inodes was never tried again](bugs/freed-inodes-never-end-leftover.md)
+- [A mount that dropped for a moment made a rover delete sound frames](bugs/remount-deletes-unsaved-data.md)
 - [A nearly full archive never gets a large dataset that it asks for](bugs/full-archive-never-fetches.md)
 - [A node acknowledged bytes that it wrote to a deleted file](bugs/acks-into-deleted-file.md)
 - [A node acted on a fleet file before it had kept its copy](bugs/flaky-held-fleet-file.md)
 - [A node died when its Btrfs filled](bugs/full-btrfs-kills-node.md)
+- [A node left a disk that was mounted all along](bugs/bound-folder-taken-for-disk.md)
+- [A node moved its store off a new disk](bugs/store-moved-off-new-disk.md)
 - [A node never reads the letters that its agent took while it was down](bugs/agent-holds-letters-node-never-reads.md)
 - [A node of the browser tests never started](bugs/browser-tests-lose-their-ports.md)
 - [A node on a full file system did not start again](bugs/log-outgrows-reserve.md)
 - [A node on a full file system writes no letters](bugs/full-disk-stops-letters.md)
 - [A node runs a bundle whose files have lost their execute bits](bugs/bundle-modes-not-checked.md)
+- [A node served a result that was built on a withdrawn one, while it lacked the plan](bugs/unread-plan-serves-withdrawn.md)
+- [A node served a result that was built on a withdrawn task of a plan that it lacked](bugs/unread-upstream-plan-serves-withdrawn.md)
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
+- [A node that was moved to another machine abstained for good](bugs/moved-node-abstains-for-good.md)
+- [A node under the unit confirmed puts on a bare mount point](bugs/unit-hides-bare-mount-point.md)
 - [A node whose data disk dropped out made a new store on the bare mount point](bugs/dropped-disk-loses-confirmed-puts.md)
 - [A node's folder changes after the node has ended](bugs/folder-changes-after-stop.md)
 - [A note that began with "# " dropped its row](bugs/csv-quoted-note-drops-row.md)
@@ -397,11 +463,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A pack that was posted on a dead route waited behind all others on a live one](bugs/dead-route-demotes-urgent-pack.md)
 - [A passing read error deleted the only copy](bugs/read-error-deletes-only-copy.md)
 - [A path joined to `{output}` emptied the result](bugs/joined-output-path-empties-result.md)
+- [A pause passed for contact](bugs/pause-passes-for-contact.md)
 - [A pause used up a suspendable task's time limit](bugs/pause-uses-up-time-limit.md)
 - [A peer said that a halted run was running](bugs/halted-run-reads-as-running.md)
+- [A pin on a retired node was confirmed, and held nothing](bugs/pin-on-retired-node-holds-nothing.md)
 - [A pin that survives only in a letter stopped no sweep](bugs/hold-only-in-a-letter.md)
 - [A pin was not met, and a result not delivered, over two hops by letter](bugs/pin-unmet-over-two-hops.md)
 - [A pinned last copy was evicted](bugs/pinned-last-copy-evicted.md)
+- [A pinned repeat undoes a release (open)](bugs/pinned-repeat-undoes-release.md)
 - [A plan came without its tokens](bugs/plan-without-tokens.md)
 - [A plan that named two retired witnesses was taken, and never accepted](bugs/retired-witnesses-block-plan.md)
 - [A plan's `args` were dropped in silence if its kind took none](bugs/args-dropped-for-kind-without-them.md)
@@ -412,14 +481,22 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A power cut undid a restore over the old files](bugs/power-cut-after-restore-in-place.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
 - [A program that lists a bundle's folder gets another order on each node](bugs/bundle-lists-differ-between-nodes.md)
+- [A program that prints loses its input's name by a cut at the first dot (open)](bugs/printing-program-cut-at-dot.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
+- [A put after a restore was deleted with an old standby](bugs/restored-standby-loses-new-put.md)
+- [A put bound a file that was open behind a FUSE share](bugs/put-binds-open-file-on-fuse-share.md)
 - [A put from a pipe deleted pinned data for bytes that never came](bugs/piped-put-deletes-pinned-data.md)
 - [A put over HTTP/1.0 stored no bytes, and a name that is not UTF-8 became another](bugs/put-over-http-1-0-stores-nothing.md)
 - [A put that found no inode deleted pinned copies in vain](bugs/refused-put-without-inodes-deletes-pins.md)
+- [A put that the disk had no room for was neither served nor sent](bugs/full-disk-hides-spare-put.md)
+- [A put took a rounded file time for a rest](bugs/put-trusts-coarse-file-times.md)
 - [A put was refused beside stowed cache](bugs/put-refused-beside-stowed-cache.md)
 - [A put was thrown away in favour of a rotten copy](bugs/put-discarded-for-rotten-copy.md)
+- [A put watched a share through the kernel's cache](bugs/put-trusts-cached-attributes-on-share.md)
 - [A put whose copy rotted was called saved on a released one](bugs/rotten-put-saved-on-released-copy.md)
 - [A read error in an old plan's records aborted the process](bugs/read-error-of-filed-plan-aborts-node.md)
+- [A readable folder that held the store could not be listed](bugs/readable-beside-store-lists-nothing.md)
+- [A readable folder that was away for a moment gave a short result](bugs/readable-gap-cuts-accepted-run.md)
 - [A rebuilt lander gave its room away before its repair](bugs/rebuilt-lander-fills-before-repair.md)
 - [A redo brought back arguments that a revision had corrected](bugs/redo-undoes-revision.md)
 - [A redo of a plan that had not begun ran at once](bugs/redo-drops-start.md)
@@ -430,22 +507,33 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A relay stowed what it was to carry to the landers](bugs/relay-stows-and-stays-full.md)
 - [A relay waited for a retired lander to take its packs](bugs/retired-lander-keeps-relay-awake.md)
 - [A release deleted the inputs of a standing plan's later repeats](bugs/release-ignores-later-repeats.md)
+- [A release deleted the redo that a later repeat was to read](bugs/release-deletes-redo-of-later-repeat.md)
 - [A release deletes the inputs of a plan that the keepers have not heard of (K14)](bugs/k14-unheard-plan.md)
 - [A release froze the landers beside standing plans](bugs/standing-plans-freeze-release.md)
 - [A release froze the landers once a standing plan had often been paused](bugs/paused-standing-plan-freezes-release.md)
 - [A release missed distant data that was saved only on rovers](bugs/release-misses-data-on-far-rovers.md)
 - [A release with `?dry_run=true` deleted the data](bugs/unknown-parameter-still-releases.md)
 - [A repair freed a sound dataset whose file had a deleted pack's number](bugs/repair-frees-reused-file.md)
+- [A repair onto rovers paused after each lot](bugs/repair-onto-rovers-pauses.md)
 - [A repaired lander saved nothing for 48 hours](bugs/repaired-lander-saves-nothing.md)
+- [A repaired node was blamed for its old results](bugs/repaired-node-blamed-for-withdrawn-results.md)
+- [A repeat that was made again forgot who had cancelled it](bugs/remade-repeat-forgets-who-ordered.md)
+- [A repeat that was made again twice was accepted twice](bugs/twice-remade-repeat-accepted-twice.md)
 - [A repeated `put -` bound the name to no bytes](bugs/repeated-put-of-stdin-stores-nothing.md)
 - [A repeated put stayed unsaved for long after a stall](bugs/standby-waits-without-a-limit.md)
+- [A repeated put was deleted though it was pinned](bugs/repeated-put-deleted-despite-pin.md)
 - [A replaced `readable` folder looked empty to a run](bugs/replaced-readable-folder-empties-run.md)
+- [A replaced file in `/etc` cost every run, though none opened it](bugs/etc-file-stops-long-tasks.md)
 - [A replaced result looked final, and a replaced task looked ready for a retry](bugs/replaced-task-looks-final.md)
 - [A restart beside a cut transfer deleted all released data](bugs/restart-beside-cut-transfer-deletes-all.md)
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
+- [A restart let `retire` hit a node whose letter had just come](bugs/restart-lets-retire-hit-live-node.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
+- [A restart sent repeated puts again](bugs/restart-sends-repeated-put-again.md)
+- [A restarted follower filled its rover with old frames](bugs/restarted-follower-crowds-out-new-frames.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
 - [A restore just after a kill](bugs/a-restore-just-after-a-kill.md)
+- [A restore left a rotten file as it was](bugs/restore-keeps-rotten-file.md)
 - [A restore of the whole folder went unnoticed](bugs/restored-keys-seal-short.md)
 - [A restore revives released data](bugs/restore-revives-released-data.md)
 - [A restored backup counted a hollow pack as a copy](bugs/live-backup-keeps-hollow-copy.md)
@@ -453,6 +541,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restored folder made a second plan of one file](bugs/restored-folder-two-plans.md)
 - [A restored store with one file that could not be opened did not start](bugs/restored-store-with-denied-file-stops.md)
 - [A resumed download kept damaged bytes](bugs/resumed-download-keeps-rot.md)
+- [A resumed pack blocked the next contact](bugs/resumed-pack-blocks-next-contact.md)
 - [A retry for one id of a file revived the other](bugs/retry-of-one-rival-revives-the-other.md)
 - [A retry that crossed a revision of 0.5.0 ran replaced tasks](bugs/upgrade-retry-runs-replaced-task.md)
 - [A retry that crossed a revision ran the replaced tasks, and no cancel stopped them](bugs/dropped-task-cannot-be-cancelled.md)
@@ -461,6 +550,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A retry was lost to the failure of an earlier one](bugs/second-retry-is-lost.md)
 - [A revised plan read "all accepted" while it was overdue](bugs/revised-plan-reads-all-accepted.md)
 - [A revised reader of a gather got no editions](bugs/revised-reader-gets-no-edition.md)
+- [A revision after a release froze its node](bugs/revision-after-release-freezes-node.md)
 - [A revision cost another plan its edition](bugs/revision-takes-other-plans-edition.md)
 - [A revision gave its tasks to a home that was down](bugs/revision-waits-for-absent-home.md)
 - [A revision had a held result of its own plan deleted](bugs/revision-drops-own-held-input.md)
@@ -482,9 +572,16 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision replaced an unchanged task that names a version, if another task read that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
 - [A revision that made a deleted input again also replaced that plan's accepted results of it, even by tasks that could not run](bugs/own-remade-input-strands-accepted.md)
+- [A root node called a kind ready whose folder its tasks could not read](bugs/closed-readable-folder-empties-run.md)
+- [A rotten large pack was sent for ever](bugs/rotten-large-pack-sent-for-ever.md)
 - [A rover full of released cache refused raw data](bugs/marked-cache-refuses-raw-data.md)
 - [A rover had its tokens, but not their shared input](bugs/shared-input-comes-late.md)
+- [A rover on its spare store let pinned data be deleted](bugs/late-disk-loses-pinned-data.md)
 - [A rover that had been off revived a dead node](bugs/waking-rover-revives-dead-node.md)
+- [A rover that linked two basins carried no plans](bugs/linking-rover-carries-no-plans.md)
+- [A rover that linked two basins hid a clash](bugs/linking-rover-hides-clash.md)
+- [A rover whose power is cut was never checked](bugs/sleeping-rover-never-checked.md)
+- [A rover with a full outbox kept its results and refused frames](bugs/full-outbox-keeps-results-over-frames.md)
 - [A rover with many datasets deleted what it fetched before it was read](bugs/fetched-data-trimmed-unread.md)
 - [A rover with room deleted the last copy on a full lander's mark](bugs/rover-keeper-deletes-on-mark.md)
 - [A rover without inodes refused raw data, and kept its cache](bugs/no-inodes-never-evicts.md)
@@ -498,10 +595,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A seal left out released frames after a wipe](bugs/wipe-after-release-seals-short.md)
 - [A seal left out what was sent before an upgrade](bugs/upgraded-wipe-seals-short.md)
 - [A seal stood without its list](bugs/refused-seal-stands-without-list.md)
+- [A second `distrust` ended the doubts of the first](bugs/second-distrust-ends-doubts.md)
 - [A second `get` was blocked by the first one's file](bugs/second-get-blocked-by-own-file.md)
 - [A second copy waited after its receiver was full for a moment](bugs/second-copy-waits-after-a-full-moment.md)
+- [A second disk on one mount point hid the first](bugs/second-disk-hides-first.md)
+- [A second repeat of a put was deleted on an earlier release](bugs/second-repeat-lost-to-earlier-release.md)
 - [A second revision left another plan's task stuck](bugs/second-revision-strands-follower.md)
 - [A second run repeated an event](bugs/second-run-repeats-delivered-event.md)
+- [A second try got an input that the first had changed through a mapping](bugs/mapped-input-changed-twice.md)
 - [A selection of revised results withdraws the ones that they replaced](bugs/selection-withdraws-replaced-result.md)
 - [A short cut repeats work](bugs/a-short-cut-repeats-work.md)
 - [A short gather passed for whole if it was released before its verdict](bugs/short-gather-released-before-its-verdict.md)
@@ -512,6 +613,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A simulated home announced a result whose bytes it lacked](bugs/home-announces-result-it-lacks.md)
 - [A skip did not spread to a far basin's plan](bugs/far-task-never-skipped.md)
 - [A skipped task whose only run was lost stays local](bugs/skipped-task-stays-local.md)
+- [A slow clock escaped a `distrust`](bugs/slow-clock-escapes-distrust.md)
 - [A slow refusal, and a disk over its `storage`](bugs/two-faults-of-puts.md)
 - [A small `/dev/shm` was taken for a full disk](bugs/small-shm-taken-for-full-disk.md)
 - [A small fleet that grew could make two plans of one file](bugs/growing-fleet-splits-plan.md)
@@ -529,10 +631,13 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A start took a refused file if the last one had been edited](bugs/refused-file-runs-after-unsigned.md)
 - [A start with read-only keys, and then a wipe, made a seal short](bugs/read-only-keys-seal-short.md)
 - [A store of 0.3.0 does not start the first time without a free inode](bugs/early-store-needs-free-inodes.md)
+- [A store that was bound from a readable disk was open to tasks](bugs/bound-store-open-to-tasks.md)
+- [A survey kept no checkpoint, so it never ended on a rover that sleeps](bugs/survey-keeps-no-checkpoint.md)
 - [A suspended night spends the next sol's slot-hours](bugs/suspended-night-spends-budget.md)
 - [A swapped program's checkpoint was resumed](bugs/swapped-program-checkpoint-resumed.md)
 - [A sweep ended without a node that had been added](bugs/sweep-skips-added-node.md)
 - [A takeover on a node with an older fleet file failed tasks that never ran](bugs/old-file-takeover-fails-plan.md)
+- [A takeover was lost when its repeat was made again](bugs/remade-repeat-loses-takeover.md)
 - [A task deleted its own input to make room for its output](bugs/one-crash-makes-task-evict-its-input.md)
 - [A task drove out its own input](bugs/task-drives-out-its-own-input.md)
 - [A task fails if it leaves a scratch file with the name of its output](bugs/scratch-with-outputs-name-fails-task.md)
@@ -547,24 +652,35 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task that followed a revision waited for good for a result that was released](bugs/follower-waits-for-released-result.md)
 - [A task that is longer than a waking span holds its slot in every one](bugs/overlong-task-cut-every-wake.md)
 - [A task that is throttled in every start never ended](bugs/throttled-in-every-start.md)
+- [A task that lists its folder began afresh whenever it reached its end](bugs/listing-task-restarts-for-ever.md)
+- [A task that named many files of a folder read it once for each](bugs/files-of-folder-read-it-each-time.md)
 - [A task that overran short spans is held back in the long one in which it fits](bugs/task-misses-its-long-span.md)
 - [A task that was named like a redo lost the version that it named](bugs/namesake-loses-named-version.md)
 - [A task that was skipped between its two runs stayed saved](bugs/skipped-task-stays-saved.md)
 - [A task waited for its second run for good after a rollback](bugs/second-run-never-comes-after-rollback.md)
 - [A task was accepted as empty if its priority came from an empty result](bugs/empty-priority-finding-empties-gather.md)
 - [A task was closed in a term, and never became final](bugs/closed-in-a-plan-unknown-to-the-proposer.md)
+- [A task's only other host never claimed it from afar](bugs/far-host-never-claims.md)
 - [A task's page cancelled another plan's task (W7)](bugs/w7-order-for-other-plan.md)
+- [A task's paths ended with its first thread](bugs/main-thread-exit-loses-paths.md)
 - [A team beside full landers reports a runway while a plan is ahead](bugs/full-landers-put-work-off.md)
 - [A team that showed a runway left new raw data on one disk, though a mate had room](bugs/short-runway-saves-nothing.md)
 - [A team that was cut off could not evict](bugs/cut-off-team-cannot-evict.md)
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
 - [A token that had made 16 hops did not leave for a second run](bugs/travelled-token-gets-no-second-run.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
+- [A visiting rover got right, older results flagged](bugs/visitor-gets-older-results-flagged.md)
 - [A vouch for a version that was taken back outranks `init --installed`](bugs/abandoned-vouch-outranks-init.md)
 - [A vouch for an earlier version made a node ignore `init --installed`](bugs/earlier-vouch-blocks-init-installed.md)
 - [A vouch that cannot be stored leaves the one before it](bugs/unstored-vouch-leaves-the-old-one.md)
+- [A wait ended while its repeat was being made again](bugs/wait-ends-while-repeat-is-remade.md)
+- [A wide result's manifest held up tokens](bugs/wide-result-blocks-tokens.md)
 - [A wiped relay saved nothing for 48 hours](bugs/wiped-relay-saves-nothing.md)
 - [A wiped rover waits for its own frames](bugs/wiped-rover-waits-for-own-frames.md)
+- [A wiped rover's names held up tokens on other links](bugs/wiped-rovers-names-block-tokens.md)
+- [A withdrawal by node missed a revision between the first and the last](bugs/ran-on-misses-earlier-revision.md)
+- [A word that named a path in `/tmp` made that path read-only](bugs/tmp-word-empties-result.md)
+- [A write to a large input could fail unseen](bugs/full-disk-cuts-write-to-input.md)
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
 - [A wrong wall clock sends datagrams while nobody listens](bugs/wrong-clock-misses-passes.md)
 - [About 1,000 idle connections made a node restart](bugs/open-connections-restart-node.md)
@@ -576,6 +692,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Alarms of the history check (K27)](bugs/k27-alarms-of-the-history-check.md)
 - [ambiguous-unmade-repeat](bugs/ambiguous-unmade-repeat.md)
 - [amend-of-repeats-half-applied](bugs/amend-of-repeats-half-applied.md)
+- [An amended deadline hid a released result from doubt](bugs/amended-deadline-hides-doubt.md)
 - [An archive's header could fill a node's memory](bugs/tree-header-fills-memory.md)
 - [An emptied relay took a restart for a wipe](bugs/emptied-relay-saves-nothing.md)
 - [An empty cell in a spectrum erased the band after it](bugs/classify-drops-measured-bands.md)
@@ -585,6 +702,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An exchange that left one side level never ended](bugs/one-sided-level-jams-link-for-good.md)
 - [An idle reader of one dataset kept all of a deleted pack on the disk](bugs/idle-reader-pins-deleted-pack.md)
 - [An input does not cross a full lander](bugs/input-does-not-cross-full-lander.md)
+- [An input lost the date in its name, which was taken for a revision's tag](bugs/dated-name-loses-its-date.md)
 - [An interrupted `get` left its draft for good](bugs/interrupted-get-leaves-draft.md)
 - [An interrupted upgrade could not back out](bugs/interrupted-upgrade-no-way-back.md)
 - [An old kernel hid a killed step](bugs/old-kernel-misses-killed-step.md)
@@ -609,11 +727,14 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An upgrade stops a standing plan whose twin was cancelled](bugs/upgrade-stops-surviving-standing-plan.md)
 - [An upgrade that backed out left stale vouches](bugs/backed-out-upgrade-stops-kind.md)
 - [An upgrade undid a cancel that every node had heard](bugs/upgrade-undoes-heard-cancel.md)
+- [An upgraded node took its own folder for a bare mount point](bugs/upgrade-takes-own-folder-for-bare.md)
+- [Another kernel hid a faulty node](bugs/other-kernel-hides-faulty-node.md)
 - [Asking for a semaphore cost the result](bugs/harmless-shm-probe-gives-no-result.md)
 - [Backup manifests took a node past its `storage`](bugs/backups-overrun-storage.md)
 - [built-on-short-gather-served](bugs/built-on-short-gather-served.md)
 - [built-on-unaccepted-flag-served](bugs/built-on-unaccepted-flag-served.md)
 - [built-on-withdrawn-twin-served](bugs/built-on-withdrawn-twin-served.md)
+- [Bulk that was compared still held up tokens](bugs/compared-bulk-blocks-tokens.md)
 - [Bursts of loss stop long letters](bugs/bursts-stop-long-letters.md)
 - [Callers that repeated large requests without waiting ran a node out of memory](bugs/callers-that-give-up-crash-node.md)
 - [cancel-hits-old-plan-of-same-name](bugs/cancel-hits-old-plan-of-same-name.md)
@@ -623,6 +744,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [cancelled-twin-plan-blocks-reader](bugs/cancelled-twin-plan-blocks-reader.md)
 - [cancelled-verify-shown-as-saved](bugs/cancelled-verify-shown-as-saved.md)
 - [Cancelling one output deleted the checkpoint of all](bugs/sibling-output-sweeps-checkpoint.md)
+- [Checks flagged results of the last release](bugs/upgrade-check-flags-old-results.md)
+- [Checks worked back only seven sols](bugs/doubts-stop-at-seven-sols.md)
 - [CI failed by chance, since some open bugs did not always show](bugs/open-bugs-show-by-chance.md)
 - [claim-waits-for-absent-keeper, and inputs-only-on-throttled-nodes](bugs/claim-waits-for-absent-keeper.md)
 - [clash-unflagged-after-fleet-grows](bugs/clash-unflagged-after-fleet-grows.md)
@@ -651,10 +774,12 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Download saved an empty result's marker](bugs/console-downloads-empty-marker.md)
 - [earlier-signed-file-wins](bugs/earlier-signed-file-wins.md)
 - [earlier-standing-order-wins](bugs/earlier-standing-order-wins.md)
+- [Earth counted third copies as missing](bugs/earth-counts-third-copies-as-missing.md)
 - [Earth kept the tokens of a plan that it got before any news of Mars](bugs/earth-keeps-first-plans-tokens.md)
 - [edited-fleet-file-taken-for-cut](bugs/edited-fleet-file-taken-for-cut.md)
 - [empty-gather-accepted-in-large-fleet](bugs/empty-gather-accepted-in-large-fleet.md)
 - [Enter closed the Amend dialog and sent nothing (W2)](bugs/w2-enter-drops-amendment.md)
+- [Every start that repeated a put added to the pack's tokens for good](bugs/renewals-grow-with-every-start.md)
 - [Exit 2 after a change, and exit 1 for a node that died](bugs/exit-codes-mislead-scripts.md)
 - [failed-for-no-room-then-finishes](bugs/failed-for-no-room-then-finishes.md)
 - [failed-version-then-accepted](bugs/failed-version-then-accepted.md)
@@ -663,9 +788,12 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [fast-clock-outranks-later-orders](bugs/fast-clock-outranks-later-orders.md)
 - [fast-clock-runs-before-start](bugs/fast-clock-runs-before-start.md)
 - [fetch-used-up-by-losing-run](bugs/fetch-used-up-by-losing-run.md)
+- [Fetches of absent data blocked every `get`](bugs/absent-fetches-block-get.md)
 - [final-event-for-unreadable-twin](bugs/final-event-for-unreadable-twin.md)
+- [Finished plans' files kept urgent ones from a wiped rover](bugs/old-plans-starve-wiped-rover.md)
 - [first-init-checks-no-roles](bugs/first-init-checks-no-roles.md)
 - [flagged-twin-not-here-for-ever](bugs/flagged-twin-not-here-for-ever.md)
+- [Flags waited for an absent home](bugs/flags-wait-for-absent-home.md)
 - [fleet-file-refused-for-good](bugs/fleet-file-refused-for-good.md)
 - [fleet-numbers-lose-digits](bugs/fleet-numbers-lose-digits.md)
 - [folder-and-file-clash-unflagged](bugs/folder-and-file-clash-unflagged.md)
@@ -692,6 +820,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [In a fleet of over 128 nodes, a release missed distant data](bugs/large-fleet-release-misses-far-data.md)
 - [In a large fleet, a request stopped at the rover between two basins](bugs/large-fleet-pin-stops-at-rover.md)
 - [In a large fleet, a wiped keeper never heard what it had kept](bugs/large-fleet-wipe-never-repaired.md)
+- [Inputs that nobody had kept urgent ones from being asked for](bugs/absent-inputs-crowd-out-present-ones.md)
 - [inputs-only-on-slotless-nodes](bugs/inputs-only-on-slotless-nodes.md)
 - [Joining a fork undid the cancel of another plan's task](bugs/joined-fork-undoes-readers-cancel.md)
 - [K10: one file became two plans](bugs/k10-one-file-two-plans.md)
@@ -738,6 +867,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Making a lander a relay gave one plan file two ids](bugs/relay-role-changes-witnesses.md)
 - [manifests-fill-every-contact](bugs/manifests-fill-every-contact.md)
 - [manual-trap-fails-in-sh](bugs/manual-trap-fails-in-sh.md)
+- [Many kinds stopped the checks](bugs/many-kinds-stop-spot-checks.md)
+- [Many listings at once filled the memory](bugs/many-listings-fill-memory.md)
+- [Many new plans hold up known tokens (open)](bugs/new-plans-block-known-tokens.md)
 - [memory-limit-ends-with-main-thread](bugs/memory-limit-ends-with-main-thread.md)
 - [mismatch-unflagged-after-30-sols, and wrong-wall-drops-fingerprints](bugs/mismatch-unflagged-after-30-sols.md)
 - [named-path-opens-private-files](bugs/named-path-opens-private-files.md)
@@ -745,6 +877,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [newer-version-shown-as-failed](bugs/newer-version-shown-as-failed.md)
 - [No checkpoint is kept if each is replaced before the node has copied it](bugs/quick-checkpoints-never-kept.md)
 - [No run of over 100 ms gave a result, on one host](bugs/history-test-on-another-host.md)
+- [No team mate could get a repeated put](bugs/repeated-put-hidden-from-team.md)
 - [No vouch covered a path in `--tool=/path`](bugs/option-path-skips-vouching.md)
 - [No vouch covers the files in a list of paths](bugs/vouch-misses-path-inside-word.md)
 - [no-inodes-cuts-accepted-output](bugs/no-inodes-cuts-accepted-output.md)
@@ -778,6 +911,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One small put beside a cut transfer deleted all released data](bugs/cut-transfer-makes-put-delete-all.md)
 - [Open faults that have no test](bugs/open-without-a-test.md)
 - [Orders for a standing plan missed added tasks, and started replaced ones](bugs/standing-orders-miss-revision.md)
+- [Other files in the spare folder stopped a node](bugs/foreign-spare-folder-stops-node.md)
 - [outer-seal-hides-short-seal](bugs/outer-seal-hides-short-seal.md)
 - [Output that was written to its base name after a change of folder was lost unseen](bugs/base-name-after-cd-accepted-short.md)
 - [own-ctime-thrown-away](bugs/own-ctime-thrown-away.md)
@@ -785,6 +919,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [own-write-rerun-for-ever](bugs/own-write-rerun-for-ever.md)
 - [passed-over-run-fails-then-accepted](bugs/passed-over-run-fails-then-accepted.md)
 - [Passes of under about 16 kB carry almost nothing](bugs/short-pass-carries-no-letter.md)
+- [Passing the handle that wrote a file stored nothing](bugs/writers-handle-stores-nothing.md)
 - [Pauses failed a task that got further in every run](bugs/pause-fails-checkpointing-task.md)
 - [pieces-evict-each-other](bugs/pieces-evict-each-other.md)
 - [pin-after-restore-lost](bugs/pin-after-restore-lost.md)
@@ -827,16 +962,26 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [rekey-leaves-mismatched-pair](bugs/rekey-leaves-mismatched-pair.md)
 - [relay-drops-pin-in-large-fleet](bugs/relay-drops-pin-in-large-fleet.md)
 - [release-overtakes-pin](bugs/release-overtakes-pin.md)
+- [Released data went before third copies](bugs/third-copies-outlast-released-data.md)
 - [released-raw-hides-clash-with-plan](bugs/released-raw-hides-clash-with-plan.md)
 - [released-results-refuse-raw-put](bugs/released-results-refuse-raw-put.md)
 - [released-run-on-losing-input-blocks-task](bugs/released-run-on-losing-input-blocks-task.md)
 - [released-twin-hides-kept-result](bugs/released-twin-hides-kept-result.md)
 - [renewed-fetch-lost-in-restart](bugs/renewed-fetch-lost-in-restart.md)
 - [reopened-stdout-writes-at-wrong-place](bugs/reopened-stdout-writes-at-wrong-place.md)
+- [Repeated puts filled a rover in a long cut](bugs/repeats-fill-rover-in-long-cut.md)
+- [Repeated puts kept a rover full until Earth answered](bugs/repeated-put-waits-for-earth.md)
 - [repeated-put-drops-attributes](bugs/repeated-put-drops-attributes.md)
 - [repeated-put-wait-loops-again](bugs/repeated-put-wait-loops-again.md)
 - [repeated-put-wait-never-saved](bugs/repeated-put-wait-never-saved.md)
+- [Repeats fell back from a redo after a revision of a third plan](bugs/repeats-fall-back-from-redo.md)
 - [Repeats fill an outbox, so that a later order misses the pass](bugs/outbox-fills-with-repeats.md)
+- [Repeats followed a redo from before their standing plan](bugs/repeats-follow-older-redo.md)
+- [Repeats left an accepted redo when a task that it had left out was cancelled](bugs/cancelled-skip-drops-accepted-redo.md)
+- [Repeats missed a revision of a plan with a start](bugs/repeats-miss-revision-with-start.md)
+- [Repeats missed the redo of a task that a revision had taken along](bugs/repeats-miss-redo-of-follower.md)
+- [Repeats read a redo that was built on a withdrawn one](bugs/repeats-read-withdrawn-redo.md)
+- [Repeats read an old redo in place of a later correction](bugs/old-redo-undoes-correction-in-repeats.md)
 - [Repeats that were made after a revision of their input still read the old result](bugs/later-repeats-read-replaced-result.md)
 - [replaced-program-blocks-other-kinds](bugs/replaced-program-blocks-other-kinds.md)
 - [replaced-repeat-holds-data-for-good](bugs/replaced-repeat-holds-data-for-good.md)
@@ -846,6 +991,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [restart-summary-cuts-node-off](bugs/restart-summary-cuts-node-off.md)
 - [Restarts froze what a node had learned of its links](bugs/restarts-freeze-learned-waits.md)
 - [Restarts stopped data from draining](bugs/restarts-stop-data-draining.md)
+- [Results in doubt were counted late, and read like sound ones](bugs/doubts-counted-late.md)
+- [Results took a rover's two days of room](bugs/results-take-rovers-two-days.md)
 - [retried-output-mixes-two-runs](bugs/retried-output-mixes-two-runs.md)
 - [retried-verify-never-finishes](bugs/retried-verify-never-finishes.md)
 - [retry-after-a-release](bugs/retry-after-a-release.md)
@@ -853,6 +1000,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [role-change-splits-plan](bugs/role-change-splits-plan.md)
 - [rollback-runs-newer-program](bugs/rollback-runs-newer-program.md)
 - [rollback-signs-other-program](bugs/rollback-signs-other-program.md)
+- [Rot in a large pack froze the node](bugs/rot-in-large-pack-freezes-node.md)
 - [Rot in a marked pack took its sound datasets too](bugs/rot-in-marked-pack-takes-neighbours.md)
 - [Rot in one dataset deleted the sound ones of its pack](bugs/rot-deletes-sound-neighbours.md)
 - [Rot in the book's index](bugs/rot-in-the-books-index.md)
@@ -883,6 +1031,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Sixteen stalled readers make `get` of many files crawl](bugs/stalled-readers-make-get-crawl.md)
 - [skip-overtakes-pin, and cancel-waits-behind-seals](bugs/skip-overtakes-pin.md)
 - [skipped-twin-hides-real-output](bugs/skipped-twin-hides-real-output.md)
+- [Sleep excused every run of a kind with checkpoints, even one that made none](bugs/checkpoint-kind-cut-every-wake.md)
+- [Slow checks had right results flagged](bugs/many-doubts-flag-right-results.md)
 - [small-file-system-fetches-nothing](bugs/small-file-system-fetches-nothing.md)
 - [small-files-hide-full-disk](bugs/small-files-hide-full-disk.md)
 - [standing-plan-waits-for-absent-rover](bugs/standing-plan-waits-for-absent-rover.md)
@@ -892,9 +1042,13 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Stowed data was still "saved" after its other keeper was retired](bugs/stowed-still-saved-after-loss.md)
 - [suspension-cuts-accepted-output](bugs/suspension-cuts-accepted-output.md)
 - [Swarm seeds in which spot checks go wrong](bugs/spot-check-seeds-that-fail.md)
+- [systemd could not start a node while its data disk was away](bugs/unit-stays-down-without-outside-disk.md)
+- [systemd never started a node whose folder was mounted late](bugs/unit-gives-up-on-late-disk.md)
 - [Tasks lost the field `empty`](bugs/tasks-drop-field-empty.md)
 - [Tasks of a version that no node runs waited for good](bugs/barred-earlier-version-waits-for-good.md)
+- [Tasks that no peer could take hid those that one could](bugs/stuck-tasks-block-handoffs.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
+- [Tens of thousands of standbys froze a rover](bugs/repeated-put-of-many-packs-freezes-rover.md)
 - [Tests of cost failed by chance](bugs/cost-tests-fail-by-chance.md)
 - [The advice of `withdraw` hit another plan's results](bugs/withdraw-advice-hits-other-plan.md)
 - [The audit excused successors that could not be cancelled](bugs/audit-excuses-too-many-successors.md)
@@ -902,23 +1056,29 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The comparison of ordinary programs failed now and then](bugs/flaky-comparison-with-rev.md)
 - [The console let an edition pass for a full and sound result](bugs/edition-passes-for-full-result.md)
 - [The console misread a deadline, showed another plan's bytes, and passed over flagged raw data](bugs/console-misreads-and-misattributes.md)
+- [The console misreports some states (open)](bugs/console-misreports.md)
 - [The console promised a result that had been deleted](bugs/console-promises-deleted-result.md)
 - [The console's orders on a revised plan did something other than they said](bugs/console-orders-miss-revision.md)
 - [The console's test matched rows of the wrong table](bugs/flaky-console-row.md)
 - [The count of lost packs never falls](bugs/count-of-lost-packs-never-falls.md)
 - [The deciding witness accepts both plans of one file](bugs/deciding-witness-accepts-both-rivals.md)
 - [The emulator announced a first pass twice](bugs/flaky-emulator-pass.md)
+- [The example alerts missed a late flag](bugs/alert-misses-late-flag.md)
 - [The feed announced a withdrawn result as final and readable](bugs/feed-announces-withdrawn-result.md)
+- [The feed counted stowed raw data as missed results](bugs/feed-counts-stowed-raw-as-missed.md)
 - [The feed dropped events in a restart, with `missed` at 0](bugs/feed-loses-events-in-restart.md)
 - [The fix of vouching stopped bundles that `/bin/sh` runs](bugs/upgrade-stops-bundled-kind.md)
 - [The fix of vouching stranded the tasks of a bundle's earlier version](bugs/new-bundle-strands-open-tasks.md)
 - [The form for plans kept an old verdict, and wiped new text (W10)](bugs/w10-submit-form.md)
+- [The guide's backup erased the only backup of a lost disk](bugs/backup-without-disk-erases-backup.md)
 - [The history check reported a pinned copy that records had driven out](bugs/pinned-alarms-on-a-full-disk.md)
 - [The history check saw tasks go from saved back to waiting](bugs/flaky-history-of-dice.md)
 - [The index of names took the reserve, and the node never started again](bugs/upgrade-index-eats-reserve.md)
 - [The last copy was deleted while its plan arrived](bugs/last-copy-deleted-while-plan-arrives.md)
 - [The lease of a retired node's old task began again](bugs/ended-lease-begins-again.md)
 - [The limits of the manual](bugs/limits-of-the-manual.md)
+- [The metrics forgot late tasks](bugs/metrics-forget-late-tasks.md)
+- [The node's bound on a heap ended one step of a task unseen](bugs/heap-cap-cuts-accepted-output.md)
 - [The only node that could run a task never made a third run](bugs/only-able-node-never-runs-again.md)
 - [The outlook gave up on work that others were about to claim](bugs/outlook-gives-up-on-lost-rover.md)
 - [The outlook ignored second runs](bugs/outlook-ignores-second-runs.md)
@@ -930,6 +1090,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The scrub chased new data and never came round](bugs/scrub-chases-new-data.md)
 - [The scrub of a node that restarted often never reached its later packs](bugs/scrub-never-reaches-later-packs.md)
 - [The second copy of a lander's data stayed on a rover](bugs/lander-data-never-leaves-rover.md)
+- [The small files of a large input lay in memory, uncounted](bugs/small-files-of-input-escape-memory.md)
 - [The status of two plans that read from each other takes a gigabyte](bugs/status-of-interleaved-plans-fills-memory.md)
 - [The store of a trial fleet joined the real one](bugs/old-fleets-store-joins-new-fleet.md)
 - [The swarm missed a takeover](bugs/takeover-unseen-after-a-power-cut.md)
@@ -941,6 +1102,11 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The tracer cut a sure run](bugs/tracer-cuts-sure-run.md)
 - [The tracer cut both runs of a correct script](bugs/tracer-cuts-accepted-output.md)
 - [The try after a failure was not watched, so a refused write went unseen](bugs/retry-after-failure-is-unwatched.md)
+- [The unit did not let a node see beneath a disk outside its folder](bugs/unit-misses-store-behind-link.md)
+- [The unit started a node on the old folder beneath its disk](bugs/unit-runs-on-folder-beneath-disk.md)
+- [The word `/` in a command opened every file to its tasks](bugs/slash-word-opens-all-files.md)
+- [Third copies waited for Earth](bugs/third-copy-waits-for-earth.md)
+- [Three redos killed a rover at every start](bugs/redo-of-large-plans-fills-memory.md)
 - [Three stalls that new seeds showed, and one false alarm](bugs/stalls-after-restarts.md)
 - [timely-retry-of-repeat-lost, and K21](bugs/timely-retry-of-repeat-lost.md)
 - [token-handed-to-absent-host](bugs/token-handed-to-absent-host.md)
@@ -948,6 +1114,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [twin-unreadable-once-print-expires](bugs/twin-unreadable-once-print-expires.md)
 - [twins-released-before-upgrade](bugs/twins-released-before-upgrade.md)
 - [Two correspondents whose clocks were both reset ignore each other](bugs/letters-two-reset-clocks.md)
+- [Two distrusted nodes vouched for each other](bugs/distrusted-nodes-vouch-for-each-other.md)
+- [Two late disks let a task be accepted twice](bugs/late-disks-accept-twice.md)
+- [Two lost landers passed for a cut](bugs/known-two-lost-landers-pass-for-cut.md)
 - [Two plans of one file wait for an absent witness](bugs/rivals-wait-for-absent-rover.md)
 - [Two plans of one file were both accepted, and stopped each other](bugs/both-rivals-accepted.md)
 - [Two plans that needed each other's results waited for good](bugs/cycle-across-plans-waits-for-ever.md)
@@ -978,6 +1147,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [wait-hangs-behind-other-plan](bugs/wait-hangs-behind-other-plan.md)
 - [wall-reset-prolongs-throttle](bugs/wall-reset-prolongs-throttle.md)
 - [warden-and-keeper-killed-together](bugs/warden-and-keeper-killed-together.md)
+- [What a relay kept got no third copy](bugs/relay-keeps-data-from-third-copy.md)
 - [What the failing mailed seeds were](bugs/mailed-seeds.md)
 - [What the slowest swarm seeds spend their time on](bugs/the-slowest-seeds.md)
 - [What the small cases hid](bugs/what-the-small-cases-hid.md)
@@ -994,6 +1164,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)
 - [Without namespaces, a task can renice its node](bugs/task-renices-its-node.md)
+- [Witnesses accepted a rival of a plan whose file they lacked](bugs/unread-rival-accepted-too.md)
+- [Witnesses accepted an old round while they lacked the file of the new](bugs/unread-remade-repeat-accepted-twice.md)
 - [writer-killed-output-accepted](bugs/writer-killed-output-accepted.md)
 - [wrong-clock-loses-pin](bugs/wrong-clock-loses-pin.md)
 - [wrong-wall-drops-fetch](bugs/wrong-wall-drops-fetch.md)

@@ -82,7 +82,7 @@ fn second_runs_that_wait_for_an_absent_node_hold_up_no_other() {
         bench.fleet = usual;
         let here = |block| BlockDef { near: Some("node-5".into()), ..block };
         let new = BlockDef { kind: "new".into(), ..block("stuck", stuck.into(), &[], true) };
-        let plan = bench.submit(5, &plan(0..4, vec![here(new), here(block("t", 9, &[], true))]));
+        bench.submit(5, &plan(0..4, vec![here(new), here(block("t", 9, &[], true))]));
         while bench.finish(5, false) {}
         assert_eq!(bench.runs.len() as u32, stuck + 9);
         bench.link(5, 3);
