@@ -44,6 +44,8 @@ pub enum Doubt {
     Traced,
     #[error("an input on the disk could not be read, or had other bytes, after it was used")]
     Inputs,
+    #[error("a folder on the way to a path that it may read had its times or mode set")]
+    Ways,
 }
 
 impl Doubt {

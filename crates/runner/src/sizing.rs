@@ -55,17 +55,17 @@ pub fn variables(
     let java = format!(
         "-XX:ActiveProcessorCount={cores} -XX:MaxRAM={bytes} -XX:MaxDirectMemorySize={far}m"
     );
+    let node = format!("--report-on-fatalerror --report-filename={sign}");
     let options = match is_bounded {
         true => [
+            // A program's own file replaces the node's, but its own command only follows.
             format!(
-                "{java} -XX:MaxRAMPercentage={HEAP_PERCENT} -XX:+CrashOnOutOfMemoryError -XX:ErrorFile={sign}"
+                "{java} -XX:MaxRAMPercentage={HEAP_PERCENT} -XX:+CrashOnOutOfMemoryError \
+                -XX:ErrorFile={sign} -XX:OnOutOfMemoryError=:>{sign}"
             ),
-            format!(
-                "--max-old-space-size={} --report-on-fatalerror --report-filename={sign}",
-                (heap_bytes >> 20).max(1)
-            ),
+            format!("--max-old-space-size={} {node}", (heap_bytes >> 20).max(1)),
         ],
-        false => [format!("{java} -Xmx{far}m"), format!("--max-old-space-size={far}")],
+        false => [format!("{java} -Xmx{far}m"), format!("--max-old-space-size={far} {node}")],
     };
     all.extend(OPTIONS.into_iter().zip(options));
     all.extend([

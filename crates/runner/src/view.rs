@@ -10,15 +10,25 @@ use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabiliti
 /// Each run has its own.
 pub const SCRATCH_FOLDERS: [&str; 2] = ["/dev/shm", "/tmp"];
 
+/// They mean one thing to the node and another to its task, which needs no grant for its own.
+const OWN: [&str; 6] =
+    ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self", "/proc/thread-self"];
+/// Most machines close it to ordinary users, and many patterns begin with it, as in `sed /root/d`.
+const ROOTS_HOME: &str = "/root";
+
 /// The words of the command that may be paths outside its `readable` folders. It looks at no file.
 pub fn words_like_paths(kind: &Kind) -> impl Iterator<Item = PathBuf> {
     let words = kind.command.iter().flatten().skip(1).map(PathBuf::from);
-    words.filter(|it| it.is_absolute() && !kind.readable.iter().any(|open| it.starts_with(open)))
+    let open = || kind.readable.iter().map(PathBuf::as_path).chain(OWN.map(Path::new));
+    words.filter(move |it| it.is_absolute() && !open().any(|open| it.starts_with(open)))
 }
 
 /// Whether such a word grants what it names. One that leads to `/` is a separator, and one that leads to a
 /// scratch folder, or to nothing in one, means the run's own.
 pub fn is_granted(word: &Path) -> bool {
+    if word.starts_with(ROOTS_HOME) && ask(ROOTS_HOME.as_ref(), Access::EXEC_OK).is_err() {
+        return false;
+    }
     let mut scratch = SCRATCH_FOLDERS.iter().map(Path::new);
     match word.canonicalize() {
         Ok(real) => !scratch.any(|it| it.canonicalize().unwrap_or(it.into()).starts_with(&real)),

@@ -11,9 +11,14 @@ use crate::sizing::HEAP_SIGN;
 pub const FULL: &str = "a step of Node.js ran out of heap; give the kind more `memory`, and leave it \
     the node's NODE_OPTIONS";
 /// Node.js leaves no sign for a worker, or if a script has taken its options away.
-const COMPLAINTS: [&str; 2] = ["ERR_WORKER_OUT_OF_MEMORY", "JavaScript heap out of memory"];
+const COMPLAINTS: [&str; 2] =
+    ["ERR_WORKER_OUT_OF_MEMORY", "Allocation failed - JavaScript heap out of memory"];
 
-pub fn one_was_full(log: &Log) -> bool {
+/// While the node's bounds are out of reach, a step that leaves the sign has met one of its own, as by hand.
+pub fn one_was_full(log: &Log, is_bounded: bool) -> bool {
+    if Path::new(ANCHOR).join(HEAP_SIGN).exists() {
+        return is_bounded;
+    }
     let log = log.to_string();
-    Path::new(ANCHOR).join(HEAP_SIGN).exists() || COMPLAINTS.iter().any(|it| log.contains(it))
+    COMPLAINTS.iter().any(|it| log.contains(it))
 }

@@ -3,7 +3,7 @@
 //! Each gets one time and mode. A disk lists a folder in an order of its own, so where the warden has
 //! mounts, the names lie in memory, which lists them in the order of their making. Large inputs stay
 //! on the disk, and each file is mounted on its name. If they have too many files for that, they are
-//! [shown sorted](super::sorting) as a whole.
+//! [shown sorted](super::sorting) as a whole, and the kernel then refuses to rename their folders.
 //!
 //! They are the run's own copies, so it may write beside them, as readers do with an index or a lock.
 
@@ -28,8 +28,11 @@ use crate::shelf::sum_of;
 const FOLDERS: [&str; 2] = [INPUTS, DATA];
 /// The least that a file takes in memory.
 const PAGE_BYTES: u64 = 4 << 10;
-/// So many files of large inputs may each have a name, and a page or a mount, in memory.
-const MOST_NAMES: usize = (MEMORY_INPUT_BYTES / PAGE_BYTES) as usize;
+/// Each file of large inputs may have a name, and a page or a mount, in memory while those pages are within
+/// one part in this many of the memory limit, or within what small inputs may take.
+const NAMES_SHARE: u64 = 16;
+/// Past the kernel's 100,000 mounts, files of any size would be copied.
+const MOST_NAMES: u64 = 1 << 16;
 /// Where inputs are unpacked, before they get their names.
 const SMALL_DRAFT: &str = ".d";
 const LARGE_DRAFT: &str = "../../large/draft";
@@ -84,6 +87,7 @@ impl Inputs {
         &mut self,
         inputs: &mut [InputFile],
         bytes: &mut impl Read,
+        memory_bytes: u64,
     ) -> Result<(), Fault> {
         let is_named = inputs.iter().any(|it| it.path.is_some());
         let folder = Path::new(if is_named { DATA } else { INPUTS });
@@ -112,7 +116,8 @@ impl Inputs {
         let sums = unpack(inputs, bytes, &draft, self.has_large)?;
         let large = inputs.iter().flat_map(|it| &it.kept).map(path_of);
         let mut large = large.chain(self.has_large.then(|| draft.clone())).flat_map(WalkDir::new);
-        let is_crowded = has_mounts && large.nth(MOST_NAMES).is_some();
+        let names = (memory_bytes / NAMES_SHARE).max(MEMORY_INPUT_BYTES) / PAGE_BYTES;
+        let is_crowded = has_mounts && large.nth(names.min(MOST_NAMES) as usize).is_some();
         let place_of = |input: &InputFile| match &input.kept {
             _ if is_crowded => on_disk(folder).join(input.place()),
             Some(kept) => path_of(kept),

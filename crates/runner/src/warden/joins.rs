@@ -54,9 +54,8 @@ impl Joins {
 
     pub fn words(self, words: &[String]) -> Vec<String> {
         let climb = |word: &String| {
-            let word = word.replace(&format!("{ANCHOR}/{DATA}/"), &format!("../{DATA}/"));
-            let paths = [MADE, WORK].map(|it| format!("{ANCHOR}/{it}/"));
-            paths.iter().fold(word, |word, it| word.replace(it, &format!("/..{it}")))
+            let paths = [DATA, MADE, WORK].map(|it| format!("{ANCHOR}/{it}/"));
+            paths.iter().fold(word.clone(), |word, it| word.replace(it, &format!("/..{it}")))
         };
         if self == Self::ByClimbing { words.iter().map(climb).collect() } else { words.to_vec() }
     }

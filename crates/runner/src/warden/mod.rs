@@ -249,7 +249,8 @@ impl Warden {
         let sent_bytes = order.inputs.iter().filter(|it| it.is_sent()).map(|it| it.size).sum();
         let mut bytes =
             io::BufReader::with_capacity(INPUT_BUFFER_BYTES, (&self.node).take(sent_bytes));
-        let laid_out = self.inputs.lay_out(&mut order.inputs, &mut bytes);
+        let laid_out =
+            self.inputs.lay_out(&mut order.inputs, &mut bytes, order.limits.memory_bytes);
         io::copy(&mut bytes, &mut io::sink())?;
         if self.receive()? != [GO] {
             return Err(io::Error::other("the inputs do not match their order"));

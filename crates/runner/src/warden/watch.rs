@@ -135,7 +135,8 @@ impl Watch<'_, '_> {
     fn doubt_so_far(&self) -> io::Result<Option<Doubt>> {
         let of_outsiders = self.outsiders.as_ref().map_or(Ok(None), Outsiders::doubt)?;
         let inherited = self.progress.as_ref().and_then(|it| it.doubt);
-        Ok(inherited.or(of_outsiders).or(self.doubt.filter(|_| self.forks.is_some())))
+        let of_ways = self.warden.sandbox.granted().and_then(|it| it.ways.doubt());
+        Ok(inherited.or(of_ways).or(of_outsiders).or(self.doubt.filter(|_| self.forks.is_some())))
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
@@ -341,7 +342,8 @@ impl Watch<'_, '_> {
                 break;
             }
         }
-        let (was_full, mut needed) = (heaps::one_was_full(self.log), self.habits);
+        let mut needed = self.habits;
+        let was_full = heaps::one_was_full(self.log, !needed.fills_heap);
         refuse_if(was_full && needed.fills_heap, || heaps::FULL.into())?;
         (needed.joins, needed.fills_heap) =
             (needed.joins.after(self.log), needed.fills_heap || was_full);

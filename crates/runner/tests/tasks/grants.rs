@@ -6,11 +6,12 @@ use std::path::Path;
 use std::process::Command;
 
 use corvid_protocol::fleet::Kind;
+use corvid_runner::{Doubt, view};
 use tempfile::TempDir;
 
 use crate::disks::warden_of_waiting_task;
 use crate::refusals::NO_NAMESPACES;
-use crate::rig::{Rig, awaiting, bash, is_given_up, kind, plain, play, text};
+use crate::rig::{Rig, awaiting, bash, doubt, is_given_up, kind, plain, play, text};
 
 fn arrange(root: &Path, script: &str) {
     let status = Command::new("sh").args(["-ec", script]).current_dir(root).status().unwrap();
@@ -129,6 +130,22 @@ pub async fn no_run_begins_to_which_a_granted_path_is_closed() {
     }
 }
 
+pub async fn neither_a_pattern_nor_a_stream_is_taken_for_a_closed_path() {
+    play("patterns", "true");
+}
+
+pub async fn patterns() {
+    let granted =
+        |word: &str| view::words_like_paths(&kind(&["sed", word])).any(|it| view::is_granted(&it));
+    arrange("/".as_ref(), "mount -t tmpfs -o mode=700 none /root; touch /root/d");
+    assert!(granted("/root/d"));
+    arrange("/".as_ref(), "chmod 0 /root");
+    for word in ["/root/d", "/root/{print}", "/root", "/dev/stderr", "/dev/fd/2", "/proc/self/fd/1"]
+    {
+        assert!(!granted(word), "{word}");
+    }
+}
+
 pub async fn a_run_gives_no_result_if_a_granted_path_was_away_for_a_moment() {
     play("gaps", "mount --make-rshared /");
 }
@@ -140,14 +157,23 @@ pub async fn gaps(root: &Path) {
     let rig = Rig::with(|_, settings| settings.readable.push(root.join("signs")));
     let script = format!("{}; cat {tables:?}/*/a; :", awaiting(&go));
     let program = kind(&["sh", "-c", &script, tables.to_str().unwrap()]);
+    arrange(
+        root,
+        "mkdir -p camera/tables; touch camera/frame; touch -d 2001-01-01 camera camera/*",
+    );
+    // Nothing tells a mode that was put back from a copy that keeps times. A second run must agree.
+    let (sure, unsure) = (Some(true), Some(false));
     for (fault, cure, counts) in [
-        ("touch real/tables/new real/new; rm real/new", ":", true),
-        ("mv real/tables real/t; mv real/t real/tables", ":", false),
-        ("mv real r; mv r real", ":", false),
-        ("mv link l; mv l link", ":", false),
-        ("chmod 0 real; chmod 755 real", ":", false),
-        ("mv real/tables t", "mv t real/tables", false),
-        ("umount real/tables/disk; mount --bind image real/tables/disk", ":", false),
+        ("touch real/tables/new real/new; rm real/new", ":", sure),
+        ("mv real/tables real/t; mv real/t real/tables", ":", None),
+        ("mv real r; mv r real", ":", None),
+        ("mv link l; mv l link", ":", None),
+        ("chmod 0 real; chmod 755 real", ":", unsure),
+        ("chmod 700 real", "chmod 755 real", None),
+        ("cp -a camera/. real", ":", unsure),
+        ("cp -a camera/. real", ":", unsure),
+        ("mv real/tables t", "mv t real/tables", None),
+        ("umount real/tables/disk; mount --bind image real/tables/disk", ":", None),
     ] {
         let operator = async {
             warden_of_waiting_task(rig.root.path()).await;
@@ -155,7 +181,10 @@ pub async fn gaps(root: &Path) {
             fs::write(&go, "").unwrap();
         };
         let (outcome, ()) = tokio::join!(rig.run(&program, &[]), operator);
-        assert_eq!(is_given_up(&outcome), !counts, "{fault}: {outcome:?}");
+        assert_eq!(is_given_up(&outcome), counts.is_none(), "{fault}: {outcome:?}");
+        if let Some(is_sure) = counts {
+            assert_eq!(doubt(&outcome) != Some(Doubt::Ways), is_sure, "{fault}");
+        }
         arrange(root, cure);
         assert_eq!(text(rig.run(&program, &[]).await), "3\n", "{fault}");
         fs::remove_file(&go).unwrap();

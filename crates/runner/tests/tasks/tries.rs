@@ -73,6 +73,7 @@ pub async fn many_small_inputs_lie_on_the_disk_and_list_sorted() {
     );
     let mut job = job("task", &inputs);
     job.inputs[0].1.blob.tree = true;
+    job.share.memory_bytes = Some(200_000_000);
     for room in [0, u64::MAX] {
         // A busy disk takes minutes for so many files.
         let home = TempDir::new_in("/dev/shm").unwrap();
@@ -243,6 +244,45 @@ pub async fn java_and_node_are_never_cut_by_the_bounds_of_their_heaps() {
     }
     let endless = Kind { limits, ..bash(&node.replace("< 80", "< 300")) };
     fails(rig.run(&endless, &[]).await, "memory limit");
+}
+
+pub async fn java_and_node_tell_of_a_full_heap_though_they_have_an_error_file() {
+    let java = "cat > T.java <<< 'class T { public static void main(String[] a) {
+        System.out.println(new byte[600_000_000].length); } }'; javac T.java
+        java -XX:ErrorFile=own -XX:OnOutOfMemoryError=true T 2> /dev/null | tail -n 1";
+    let limits = Limits { memory_bytes: Some(800_000_000), ..Limits::default() };
+    assert_eq!(text(Rig::new().run(&Kind { limits, ..bash(java) }, &[]).await), "600000000\n");
+}
+
+pub async fn java_and_node_may_fill_a_heap_whose_bound_is_their_own() {
+    let java = "cat > T.java <<< 'class T { public static void main(String[] a) {
+        try { System.out.println(new byte[1 << 30].length); }
+        catch (OutOfMemoryError e) { System.out.println(\"lean\"); } } }'; javac T.java; java -Xmx300m T";
+    let fills = "-e 'const held = []; for (;;) held.push(new Array(1e5).fill(0.5))' || echo lean";
+    let limits = Limits { memory_bytes: Some(800_000_000), ..Limits::default() };
+    let rig = Rig::new();
+    let run = async |script: &str| rig.run(&Kind { limits, ..bash(script) }, &[]).await;
+    let own = format!("node --max-old-space-size=32 {fills}");
+    for script in [java, &own, "echo no JavaScript heap out of memory >&2; echo lean"] {
+        assert_eq!(text(run(script).await), "lean\n", "{script}");
+    }
+    // Without the node's options, nothing tells whose bound it was.
+    fails(run(&format!("NODE_OPTIONS= {own}")).await, "ran out of heap");
+}
+
+pub async fn a_folder_of_many_inputs_can_be_renamed_while_their_names_fit_in_memory() {
+    let make = "mkdir -p $0/d; cd $0/d; head -c 20000000 /dev/zero | split -b 4000 -a 3";
+    let archive = bytes(Rig::new().sh(make).await);
+    let inputs = [("tiles", &archive[..])];
+    let mut job = job("task", &inputs);
+    job.inputs[0].1.blob.tree = true;
+    let home = TempDir::new_in("/dev/shm").unwrap();
+    let rig = Rig::with(|_, it| it.dir = home.path().into());
+    let renames = sh("cd $1; perl -e 'rename d, e'; ls > $0");
+    assert_eq!(text(rig.run_job(&job, &renames, &inputs).await), "e\n");
+    job.share.memory_bytes = Some(200_000_000);
+    let seen = text(rig.run_job(&job, &renames, &inputs).await);
+    assert_eq!(seen, "d\n", "this is no longer a known issue");
 }
 
 pub async fn paths_outlast_the_first_thread() {
