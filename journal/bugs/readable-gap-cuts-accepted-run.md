@@ -10,6 +10,6 @@
 
 **Test.** `grants::a_run_gives_no_result_if_a_granted_path_was_away_for_a_moment`, which failed before.
 
-**Cost.** Two `statx` for each part of each granted path in each run. To set the mode or times of such a folder costs the runs under way.
+**Cost.** Two `statx` for each part of each granted path in each run. To set the mode or times of such a folder [makes the runs under way unsure](copy-beside-readable-stops-tasks.md).
 
 **What is left.** A folder that is moved back and then gains an entry before the check, and a single file that is moved aside and back. Before Linux 6.8, a node without namespaces can miss a mount that gets its old number.

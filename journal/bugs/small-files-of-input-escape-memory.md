@@ -4,7 +4,7 @@
 
 **Cause.** Each file got a name in memory, and a mount or a copy. That is up to 5 kB for each, for every slot.
 
-**Fix.** Large inputs of over 4,096 files stay on the disk as a whole, behind the overlay that [sorts a bundle](bundle-inodes-are-too-wide.md). What a task writes there goes to the disk, so it [starts again there](full-disk-cuts-write-to-input.md).
+**Fix.** Large inputs of [too many files](crowded-input-cannot-be-renamed.md) stay on the disk as a whole, behind the overlay that [sorts a bundle](bundle-inodes-are-too-wide.md). What a task writes there goes to the disk, so it [starts again there](full-disk-cuts-write-to-input.md).
 
 **Options that lost.** To count the copies would fail tasks that ran before. The plain folder lists in another order on each node.
 
