@@ -99,7 +99,12 @@ impl<'a, 'p, D: Doings> Chooser<'a, 'p, D> {
         let mut name = plain.to_owned();
         loop {
             if !self.known.contains_key(&name) {
-                let (own, inputs) = self.judge(&name)?;
+                let (own, inputs) = self.judge(&name).inspect_err(|_| {
+                    // Their verdicts leave out the inputs that were still to be judged.
+                    for (reader, _) in &path {
+                        self.known.remove(reader);
+                    }
+                })?;
                 self.known.insert(name.clone(), own);
                 path.push((name, inputs));
             } else if let Some((reader, _)) = path.last() {
