@@ -528,6 +528,7 @@ fn the_shipped_unit_shows_a_node_that_is_not_root_what_a_first_mount_has_covered
     let values = |key| unit.lines().filter_map(move |line| line.strip_prefix(key));
     let viewed =
         values("BindPaths=").filter_map(|it| it.strip_suffix(":norbind")?.split(':').next());
+    assert!(viewed.clone().any(|it| it == "/var/lib/corvid"), "the node's folder has no view");
     assert!(viewed.eq(values("ReadWritePaths=").flat_map(str::split_whitespace)));
     as_root(|| {
         let basin = with_a_frame();

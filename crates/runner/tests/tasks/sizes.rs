@@ -99,10 +99,13 @@ pub async fn a_task_leaves_a_busy_processor_for_an_idle_one() {
 
 pub async fn a_kind_can_ask_for_more_threads() {
     let mut program =
-        bash("nproc; getconf _NPROCESSORS_ONLN; echo $SOURCE_DATE_EPOCH ${NODE_OPTIONS##* }");
+        bash("nproc; getconf _NPROCESSORS_ONLN; echo $SOURCE_DATE_EPOCH $NODE_OPTIONS");
     let stated = [("OMP_NUM_THREADS", "2"), ("SOURCE_DATE_EPOCH", "5"), ("NODE_OPTIONS", "own")];
     program.environment.extend(stated.map(|(key, value)| (key.into(), value.into())));
-    assert_eq!(printed(&Rig::new(), &program, 1).await, "2\n2\n5 own\n");
+    let rig = Rig::new();
+    let usual = printed(&rig, &bash("echo -n $NODE_OPTIONS"), 1).await;
+    assert!(usual.starts_with("--max-old-space-size="), "{usual}");
+    assert_eq!(printed(&rig, &program, 1).await, format!("2\n2\n5 {usual} own\n"));
 }
 
 pub async fn a_buffer_that_is_sized_by_the_machine_fits_the_memory_limit() {

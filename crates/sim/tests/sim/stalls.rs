@@ -461,6 +461,6 @@ fn a_lander_without_slots_hands_a_task_on_once_its_rover_has_left() -> Outcome {
 
 /// The known issue is not fixed, but this seed no longer meets it.
 #[test]
-fn a_retrial_is_not_spent_in_minutes() {
+fn the_seed_that_once_spent_a_retrial_in_minutes_ends_well() {
     Case::new(2_045_060_141).run().unwrap();
 }

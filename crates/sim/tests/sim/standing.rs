@@ -255,29 +255,37 @@ fn a_standing_plan_goes_on_after_a_pause_in_which_its_home_was_lost() -> Outcome
     let mut world = survey("", "20h", &format!("{pause}\n{}", frames_of(18)));
     world.run_until(10 * SOL)?;
     world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
+    world.run_until(12 * SOL)?;
+    assert_eq!(plans(&world, world.ids(["lander-2"])[0])[7..9], ["plan-0-7", "plan-0-18"]);
     world.run_until(19 * SOL)?;
-    assert_eq!(on_time::<19>(&audited(world))[8..], [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, FRAMES]);
+    assert_eq!(on_time::<19>(&audited(world))[7..], [FRAMES, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, FRAMES]);
     Ok(())
 }
 
 #[test]
 fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
-    let mut world = survey("", "4 sol", "");
+    let mut world = survey("", "9 sol", "");
     let [home, heir] = world.ids(["lander-1", "lander-2"]);
     world.run_until(5 * HOUR)?;
     set_cut(&mut world, &[home], true);
-    world.run_until(3 * SOL + 5 * HOUR)?;
+    let ninth = |world: &Simulation| {
+        [home, heir].map(|it| world.node(it).expect("it is up").inspect(0).plans_named("plan-0-8"))
+    };
+    assert_eq!(ninth(&world), [[], []]);
+    world.run_until(8 * SOL + 5 * HOUR)?;
+    let [by_home, by_heir] = ninth(&world);
+    assert_eq!((by_home.len(), by_home), (1, by_heir));
     set_cut(&mut world, &[home], false);
-    world.run_until(7 * SOL - HOUR)?;
-    let made = Vec::from_iter((0..=13).map(|sol| format!("plan-0-{sol}")));
+    world.run_until(12 * SOL - HOUR)?;
+    let made = Vec::from_iter((0..=18).map(|sol| format!("plan-0-{sol}")));
     assert!(plans(&world, home) == made && plans(&world, heir) == made);
     // Once the home is back, the later repeats are its alone.
-    assert!(world.node(heir).is_some_and(|it| it.locate("mesh/sol-4/1").is_some()));
+    assert!(world.node(heir).is_some_and(|it| it.locate("mesh/sol-9/1").is_some()));
     let headers = world.node(heir).ok_or("it is up")?.inspect(0).headers();
-    let last = headers.into_iter().map(|(_, it)| it).find(|it| it.name == "plan-0-13");
+    let last = headers.into_iter().map(|(_, it)| it).find(|it| it.name == "plan-0-18");
     assert_eq!(last.map(|header| &header.homes[..]), Some(&[home][..]));
     let report = audited(world);
-    assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 7], 1));
+    assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 12], 1));
     Ok(())
 }
 

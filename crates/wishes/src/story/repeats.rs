@@ -13,9 +13,8 @@ use super::Story;
 use crate::client::{block, granted};
 
 const NAME: &str = "shift";
-const PERIOD: Millis = 3 * HOUR;
-/// Few stories last longer.
-const LAST: u64 = 15;
+/// About fourteen are made ahead. Each is made again after a revision, so more would cost much time.
+const PERIOD: Millis = 12 * HOUR;
 /// More than any node's clock is wrong by.
 const SLACK: Millis = HOUR / 2;
 /// The first task has the most readers, and the last ones are taken along most often.
@@ -34,8 +33,7 @@ impl Story {
         let start = if has_start { ", start = 'day 0'" } else { "" };
         self.repeats.begins = if has_start { 0 } else { self.site.world.now() };
         let blocks = INPUTS.map(|it| block(&format!("{NAME}/{{sol}}/{it}"), NAME, &[it], ""));
-        let text =
-            format!("repeat = {{ every = '3h', last = {LAST}{start} }}\n{}", blocks.concat());
+        let text = format!("repeat = {{ every = '12h'{start} }}\n{}", blocks.concat());
         self.site.submit(node, NAME, &text);
     }
 
@@ -48,7 +46,7 @@ impl Story {
     pub(super) fn cancel_a_repeat(&mut self, node: NodeId) {
         let number = self.next_repeat() + self.site.dice.random_range(2..5);
         let name = format!("{NAME}-{number}");
-        if number <= LAST && !self.repeats.cancelled.contains(&number) {
+        if !self.repeats.cancelled.contains(&number) {
             let counted = self.site.order(node, &name, json!("all"), json!("cancel")).tasks;
             assert!(counted as usize == INPUTS.len() || self.site.was_repeated, "{counted} tasks");
             self.repeats.cancelled.insert(number);
@@ -56,17 +54,17 @@ impl Story {
     }
 
     /// Lets a repeat begin, whoever knows which of its plans.
-    pub(super) fn await_a_repeat(&mut self) -> Option<u64> {
+    pub(super) fn await_a_repeat(&mut self) -> u64 {
         let is_wanted = |it: &u64| !self.repeats.cancelled.contains(it);
-        let number = (self.next_repeat()..=LAST).find(is_wanted)?;
+        let number = (self.next_repeat()..).find(is_wanted).expect("the plan has no end");
         self.site.pass(self.repeats.begins + number * PERIOD + SLACK - self.site.world.now());
         self.site.tell(format!("{NAME}-{number} has begun"));
-        Some(number)
+        number
     }
 
     /// A repeat that begins once all have heard all gives the bytes that the last files do.
     pub fn check_next_repeat(&mut self) {
-        let Some(number) = self.await_a_repeat() else { return };
+        let number = self.await_a_repeat();
         let node = self.site.anyone();
         for input in INPUTS.into_iter().filter(|it| self.wishes.runs(it)) {
             let wanted = answer(NAME, [self.wishes.result(input, "")]);

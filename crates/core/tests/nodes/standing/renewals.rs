@@ -108,8 +108,9 @@ fn coming_repeats_read_each_revision_and_keep_their_names() {
     pass(&mut bench, 1);
     bench.restart(0, bench.hosts[0].disk.clone());
     bench.link_all();
-    pass(&mut bench, 4 * 24);
-    for sol in 14..=17 {
+    assert_eq!(maker(&bench, "map/21/2"), None, "the last two are made after the revision");
+    pass(&mut bench, 9 * 24);
+    for sol in 14..=22 {
         assert_eq!(read_on(&bench, sol), third);
         let (node, task) = (bench.hosts[0].node.inspect(0), maker(&bench, &format!("map/{sol}/2")));
         assert_eq!(node.ancestry(task.iter().map(|it| it.plan)).check(task.into_iter()), Ok(()));
@@ -209,11 +210,16 @@ fn two_homes_that_know_different_revisions_have_one_plan_of_each_repeat_accepted
     let latest = (13..20).rev().find_map(|sol| maker(&bench, &format!("map/{sol}/1"))).unwrap();
     bench.command(1, Command::TakeOver(latest.plan)).unwrap();
     let right = revise(&mut bench, 1, tables, "right");
-    pass(&mut bench, 3 * 24 + 4);
+    let made = |it: &Bench| [0, 1].map(|at| it.hosts[at].node.inspect(0).plans_named("daily-20"));
+    assert_eq!(made(&bench), [[], []]);
+    pass(&mut bench, 8 * 24 + 8);
+    let rivals = BTreeSet::from_iter(made(&bench).concat());
+    assert_eq!(rivals.len(), 2, "each home makes its own");
+    assert!(rivals.iter().all(|&plan| bench.runs.keys().any(|it| it.0.plan == plan)), "both run");
     bench.link_all();
     pass(&mut bench, 3 * 24);
-    let read = Vec::from_iter((13..=18).map(|sol| read_on(&bench, sol)));
-    assert_eq!(read[3..], [&*right; 3]);
+    let read = Vec::from_iter((13..=23).map(|sol| read_on(&bench, sol)));
+    assert_eq!(read[8..], [&*right; 3]);
 }
 
 /// Submits a redo of the second table, and lets it finish.

@@ -87,9 +87,9 @@ fn assert_the_other_twin_goes_on(informed: std::ops::Range<usize>) {
         let cancel = Setting::Cancel { id, retries: Vec::new() };
         upgrade_with(&mut bench, informed.clone(), (home, plans[home]), cancel);
         bench.link_all();
-        let goes_on =
-            bench.run_until(|it| !it.hosts[2].node.inspect(0).plans_named("daily-15").is_empty());
-        assert!(goes_on, "it stops with its twin");
+        let is_made = |it: &Bench| !it.hosts[2].node.inspect(0).plans_named("daily-20").is_empty();
+        assert!(bench.run_until(is_made), "it stops with its twin");
+        assert!(bench.now > SOL / 2, "that repeat was made before the cancel had spread");
     }
 }
 

@@ -1,0 +1,22 @@
+# Checks that were weakened for 0.8.0, and restored
+
+Second readers, who are models, found these checks weaker than in 0.7.0. Most came from one change: the tests of repeats went from a lead of
+48 hours to the default of seven sols, so the repeats that they looked at now existed from the submission. No restored check found a bug.
+
+| check | what it requires again | the planted fault that failed it |
+| --- | --- | --- |
+| `a_standing_plan_goes_on_after_a_pause…` | The repeat after the pause runs on time | Repeats made after the first six hours begin two sols late |
+| `a_home_that_is_cut_off…` | Both homes make one plan of sol 8 during the cut, and it runs once | The same |
+| `two_homes_that_know_different_revisions…` | Each home makes and runs its own plan of sol 20, and one is accepted | The same |
+| `coming_repeats_read_each_revision…` | Sols 21 and 22 are made after the revision, and read it | The same |
+| `assert_the_other_twin_goes_on` | Sol 20 is made, long after the cancel has spread | No repeat is made after the first six hours |
+| The model planners' `check_next_repeat` | There is always a next repeat, since the plan has no end | Wrong bytes are expected past 45 hours |
+| `a_kind_can_ask_for_more_threads` | `NODE_OPTIONS` is the node's options, and then the kind's | The kind's value replaces the node's |
+| `an_empty_outbox_without_room…` | A letter is put on a file system that is really full | `write_draft` writes without finding room |
+| `the_shipped_unit_shows…` | The unit has a view of `/var/lib/corvid` itself | The unit's lines name another folder |
+
+**Costs.** The model planners' 24 seeds take 8 minutes of processor time on a busy machine, up from 3. Their plan now repeats every 12 hours.
+At 3 hours it passed too, but 48 repeats were made again after each revision, and one story cost six times as much as before. The outbox's test needs user namespaces.
+
+**Not restored.** No test shows that [a retrial can be spent in minutes](../bugs/seeds-that-stall.md#a-retrial-is-spent-in-three-minutes), which is not fixed.
+Its seed no longer meets it, and no other was sought. That test is now `the_seed_that_once_spent_a_retrial_in_minutes_ends_well`.
