@@ -65,6 +65,10 @@ pub struct Meetings {
     pub gauges: Option<(Gauges, Millis)>,
 }
 
+fn is_gone(Gaps { open, longest }: Gaps) -> bool {
+    open > longest.saturating_mul(2).min(SURELY_GONE)
+}
+
 impl Contacts {
     pub fn meet(&mut self, peer: NodeId, now: Millis) {
         self.watch.meet(now);
@@ -136,16 +140,14 @@ impl Contacts {
             // A gap that spans many short starts adds next to nothing to the mean in any of them.
             let mean = if self.meetings.contains_key(&node) { mean } else { mean.max(now / 2) };
             // A link that is gone is slow to move the mean, so such a gap is taken to last as long again.
-            let Gaps { open, longest } = self.gaps(node, now);
-            (
-                node,
-                if open > longest.saturating_mul(2).min(SURELY_GONE) {
-                    mean.max(open)
-                } else {
-                    mean
-                },
-            )
+            let gaps = self.gaps(node, now);
+            (node, if is_gone(gaps) { mean.max(gaps.open) } else { mean })
         })
+    }
+
+    /// Whether the link to the node is taken to be gone.
+    pub fn has_left(&self, node: NodeId, now: Millis) -> bool {
+        is_gone(self.gaps(node, self.watch.read(now)))
     }
 
     /// The waits for a node from each second of this start, added up. `now` is by the [`Watch`].

@@ -49,3 +49,24 @@ fn what_a_relay_cannot_sell_goes_to_a_node_further_away() -> Outcome {
     audited(world);
     Ok(())
 }
+
+/// The wait for a link that is gone grows faster than any sale ages.
+#[test]
+fn a_sale_ends_though_the_only_rover_that_came_by_has_left() -> Outcome {
+    let script = Script::new().rovers(2, "64 GB").nodes("lander", 1, NO_SLOTS);
+    let script = script.nodes("archive", 1, NO_SLOTS);
+    let mut world = script.submit("lander-1", &frames(20, "lander-1", "16h")).start();
+    let [relay, between, leaving, far] = world.ids(["lander-1", "archive-1", "rover-1", "rover-2"]);
+    world.connect(relay, between, FAST);
+    world.connect(between, far, FAST);
+    for _ in 0..4 {
+        orbit(&mut world, relay, &[leaving])?;
+    }
+    world.run_for(4 * HOUR)?;
+    take_frames(&mut world, relay, 20, MB)?;
+    let have_run =
+        |world: &Simulation| (1..=20).all(|i| !world.audit().runners(&format!("t/{i}")).is_empty());
+    assert!(world.wait_for(6 * HOUR, have_run)?, "the sale does not end");
+    audited(world);
+    Ok(())
+}

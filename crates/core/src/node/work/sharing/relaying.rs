@@ -12,7 +12,7 @@ use crate::policy::LaneId;
 use crate::time::{MINUTE, Millis};
 
 /// A sale ends once nothing has been taken for this share of the plan's span, and for this many mean
-/// waits for the nearest neighbour with slots.
+/// waits for the nearest neighbour with slots that still comes.
 const SPAN_SHARE: u64 = 8;
 const WAITS: u64 = 4;
 
@@ -45,7 +45,10 @@ impl WorkMut<'_> {
         let has_slots = |node| self.cx.fleet.contains(node) && self.cx.fleet.node(node).slots > 0;
         let met =
             self.cx.ledger.profile(self.cx.me).into_iter().flat_map(|it| &it.value.neighbours);
-        let minutes = met.filter(|&&(node, _)| has_slots(node)).map(|&(_, minutes)| minutes);
+        // The wait for one that has left grows as fast as the sale ages.
+        let may_come = |node| !self.neighbours.contacts.has_left(node, self.cx.now);
+        let buyers = met.filter(|&&(node, _)| has_slots(node) && may_come(node));
+        let minutes = buyers.map(|&(_, minutes)| minutes);
         let unsold_for = self.agenda.unsold_for(lane, self.cx.mission_time());
         unsold_for > span / SPAN_SHARE
             && unsold_for > WAITS * minutes.min().map_or(0, Millis::from) * MINUTE
