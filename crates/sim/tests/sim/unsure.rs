@@ -32,3 +32,23 @@ fn no_cut_output_is_accepted_whether_one_node_can_run_the_tasks_or_all() -> Outc
     }
     Ok(())
 }
+
+/// A run stands for the outputs that were whole, though another was cut.
+#[test]
+fn an_output_that_was_cut_and_made_again_is_no_evidence_against_its_node_or_kind() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{1..1000}'\nkind = 'work'\nruntime = '20s'\ndeadline = '2d'\n\
+        nodes = ['rover-1', 'lander-1']\nnear = 'rover-1'\noutputs.cloud = { size = '1 kB' }\n\
+        outputs.table = { size = '1 kB' }\noutputs.preview = { size = '1 kB' }";
+    let options = Options { unsure: [("rover-1".into(), 0.2)].into(), ..Options::default() };
+    let script = Script::new().rovers(1, "64 GB").landers(1);
+    let mut world = script.submit("rover-1", plan).start_with(options);
+    let [maker, checker] = world.ids(["rover-1", "lander-1"]);
+    world.connect(maker, checker, FAST);
+    world.run_for(24 * HOUR)?;
+    let card = &world.node(checker).unwrap().ledger().card(checker).unwrap().value;
+    let tally = card.kinds["work"].tallies[&maker];
+    assert_eq!(tally.contradicted, 0, "{tally:?}");
+    assert!(tally.agreed > 0, "{tally:?}");
+    audited(world);
+    Ok(())
+}

@@ -117,7 +117,15 @@ impl WorkMut<'_> {
         if check.purpose == Purpose::Doubt {
             outputs.iter().find_map(|&it| self.lookup().doubt(it))?;
         }
-        check.expected = outputs.into_iter().map(|it| self.expected(it, run, &lineage)).collect();
+        // An unsure run may stand for one output, though another was cut.
+        let may_be_cut = |it| {
+            let cell = self.cx.ledger.task(it);
+            let stands = cell.is_some_and(|it| it.accepts(run) || it.equals_of(run).len() > 1);
+            run.is_unsure() && !stands
+        };
+        let counts = |it| check.purpose == Purpose::Doubt || it == task || !may_be_cut(it);
+        let expected = |it| self.expected(it, run, &lineage).filter(|_| counts(it));
+        check.expected = outputs.into_iter().map(expected).collect();
         let (known, packs) = (&self.plans[&task.plan], sources.packs());
         let (name, block) = (known.plan.name(task.index), known.plan.block(task.index));
         self.make_room_beside(&packs, self.cx.ledger.expected(block).output_bytes)?;
