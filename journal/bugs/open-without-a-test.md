@@ -24,7 +24,6 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
   [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md), [a large checkpoint's sync](../decisions/passes-over-large-items.md),
   [the sum of large plans](redo-of-large-plans-fills-memory.md) and [the console](console-misreports.md). Each page has its smaller remainders too.
 - **[The retry that is spent in minutes](seeds-that-stall.md#a-retrial-is-spent-in-three-minutes)** has lost its test. Other changes shifted its seed, and 24 staged cases did not meet it.
-- **[The sale that never ends](seeds-that-stall.md#a-sale-never-ends)** has lost its test likewise. Its staged case, `a_lander_without_slots_hands_a_task_on_once_its_rover_has_left`, passes, so the trigger is still unknown.
 
 These are costs and gaps in the checks:
 

@@ -58,7 +58,10 @@ But `waits` takes the wait for a link that is gone to be as long as the gap so f
 
 A user sees a task wait for good beside idle rovers. On the lander, `why` says that it waits for another node. Nothing is lost, and no answer is wrong.
 
-**Likely fix.** Leave links that are gone out of that limit, or fix the limit as the sale begins.
+**Fixed in 0.8.0,** after [seed 3045120001](../runs/seeds-of-0.8.0.md#a-sale-never-ends) met it again. Links that are gone no longer count for that limit.
+A gap counts as gone once it is twice the longest so far, so a relay in its first orbits may end a sale after an eighth of the plan's span.
+
+**Test.** `a_sale_ends_though_the_only_rover_that_came_by_has_left`, whose lander meets only an archive. An earlier staged case, with a lander in that place, passed without the fix. Why the landers of the two seeds took nothing was not traced.
 
 ## A retrial is spent in three minutes
 

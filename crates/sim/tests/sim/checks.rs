@@ -463,6 +463,42 @@ fn known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_fl
     audited(world);
 }
 
+/// As in seed 3045120052. Each start of the lander lasts for one run, and a check that differs takes two.
+#[test]
+#[should_panic(expected = "faulty, which is sound")]
+fn known_issue_a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting() {
+    let varying = Varying { share: 0.5, ..Varying::default() };
+    let options = Options { varying: [("work".into(), varying)].into(), ..Options::default() };
+    let script = Script::new().rovers(1, "64 GB").landers(1);
+    let mut world = script.submit("rover-1", &tasks("t", 300, ONE_OUTPUT)).start_exactly(options);
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, lander, FAST);
+    for _ in 0..400 {
+        world.run_for(100_000).unwrap();
+        world.inject(lander, FaultKind::Crash { lasting: 1_000 });
+    }
+    world.run_for(MINUTE).unwrap();
+    audited(world);
+}
+
+/// As in seed 2345120004. The lander contradicts two unlike nodes, recovers, and then bears out its like.
+#[test]
+#[should_panic(expected = "varies, which is steady")]
+fn known_issue_a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor() {
+    let processors = [("lander-1".into(), 1), ("rover-3".into(), 1)].into();
+    let script = Script::new().rovers(3, "64 GB").landers(1);
+    let options = Options { processors, ..Options::default() };
+    let mut world = script.submit("lander-1", &shares(1..=3, 3000)).start_exactly(options);
+    let [one, other, like, lander] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
+    world.connect(lander, one, FAST);
+    world.connect(lander, other, FAST);
+    world.inject(lander, FaultKind::StuckBit { share: 1.0, lasting: 3 * HOUR });
+    world.run_until(3 * HOUR).unwrap();
+    world.connect(lander, like, FAST);
+    world.run_until(12 * HOUR).unwrap();
+    audited(world);
+}
+
 #[test]
 fn a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own() {
     let options = Options { processors: [("lander-1".into(), 1)].into(), ..Options::default() };

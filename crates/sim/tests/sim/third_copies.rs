@@ -477,6 +477,28 @@ fn what_an_archive_and_a_relay_keep_comes_to_rest() {
     assert!(has_come_to_rest, "no lander gets it");
 }
 
+/// As in seed 3045120056. For some hours, the relay still seems to meet a lander.
+#[test]
+#[should_panic(expected = "no lander gets it")]
+fn known_issue_it_does_so_if_the_relay_has_only_just_left_the_landers() {
+    let script = landers(2).nodes("archive", 1, "storage = '1 PB'");
+    let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
+    let [rover, relay] = world.ids(["rover-1", "relay-1"]);
+    let all @ [first, _, archive] = world.ids(["lander-1", "lander-2", "archive-1"]);
+    world.connect(relay, first, FAST);
+    world.run_for(12 * HOUR).unwrap();
+    world.cut(relay, first);
+    world.connect(archive, relay, FAST);
+    world.put_now(archive, "raw", MB).unwrap();
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw")).unwrap());
+    world.cut(archive, relay);
+    world.connect_all(&all, FAST);
+    world.connect(relay, rover, FAST);
+    world.connect(rover, first, FAST);
+    let has_three = |world: &Simulation| world.audit().short_of_copies(&all, 3).is_empty();
+    assert!(world.wait_for(7 * SOL, has_three).unwrap(), "no lander gets it");
+}
+
 /// As in seed 2345060043, but with the real limits.
 #[test]
 fn the_last_lander_repairs_onto_rovers_as_fast_before_a_retirement_as_after() {

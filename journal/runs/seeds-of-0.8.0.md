@@ -1,0 +1,82 @@
+# New seeds of 0.8.0
+
+A model ran new swarm seeds on release builds, on a machine with more work than cores. A range that was cut off at its time limit printed its failures, but not how many seeds had ended.
+
+| Build | Ranges | Finished | Cut off | Failures |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 100 seeds each from 2045110000, 2345110000, 2535110000 and 3045110000 | The third | The other three, at 15 minutes | 4 |
+| f4576c6c | 80 seeds each from 2045120000, 2301120000, 2345120000, 2535120000, 3002120000 and 3045120000 | The first, fourth and fifth | The other three, at 20 minutes | 7 |
+
+Those of 0.7.0 were not traced here: 2345110009 (a steady kind varies), 2345110022 and 3045110013 (a check repeats), and 2535110031 (no second copy after two losses).
+
+None of the seven lost data or accepted a task twice. *Seen* means that a trace shows it, and *read* that it follows only from the code.
+Any change shifts a seed, so that it passes on 0.7.0 says little. "New" is therefore read from the changes.
+
+| Seed | What the check says | New in 0.8.0 | State |
+| --- | --- | --- | --- |
+| [3045120052](#a-node-that-keeps-restarting-counts-only-agreements) | A sound rover is found faulty | Likelier | Open |
+| [2345120043](#a-cut-output-counts-against-its-kind) | A steady kind varies | Likelier | Fixed |
+| [2345120004](#a-stuck-bit-that-passes-looks-like-a-processor) | The same | No | Open |
+| [3045120001](#a-sale-never-ends) | A task never runs | No | Fixed |
+| [3045120056](#an-archive-stows-what-its-relay-no-longer-carries) | A pack has no third copy | No, a fix fell short | Open |
+| [2535120036 and 3002120069](#rescued-data-stays) | Released data is on a rover | No sign of it | Known, and open |
+| [2046000012](#a-sole-host-with-a-stuck-bit), on 0.7.0 | Wrong bytes are accepted | No | Known, and open |
+
+## A node that keeps restarting counts only agreements
+
+**Seen.** The kind varies, and its runs take 60 seconds. Rover-5 restarts every minute or so. Of its checks, 55 ended with one run, and 13 began a second, which none finished.
+Rover-1, which has the same processor and stays up, needed a second run in 31 checks of 39. At 18,496 s rover-5 finds it faulty.
+
+**Read.** A check that agrees counts after one run, and one that differs only after two. So rover-5 has a clean record, and is the control for rover-1. It is [the bias of unsure checks](../bugs/unsure-checks-blame-a-sound-node.md) again.
+0.7.0 counted alike, but a power cut lost the agreements that it had not published. Now they are saved.
+
+A user sees a sound node blamed, and its right results flagged. **Likely fix:** count a first run that differs as unclear until the second ends.
+
+**Test.** `known_issue_a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting`. The blame came in two of five stagings that were tried.
+
+## A cut output counts against its kind
+
+**Seen.** Rover-2 checks an unsure run of rover-5 that has three outputs. Twice it gets the same `preview` and `cloud`, and another `table`, and counts a contradiction. Rover-3 spoils all its runs, so two separate pairs now differ.
+
+**Read.** The run was drawn for an output that stood, and compared in all three. 0.7.0 compared alike, but drew fewer unsure runs.
+
+**Fix.** Unless it clears a doubt, a check leaves out the other outputs of an unsure run that are neither accepted nor repeated.
+
+**Test.** `an_output_that_was_cut_and_made_again_is_no_evidence_against_its_node_or_kind` counted 31 contradictions without the fix.
+
+## A stuck bit that passes looks like a processor
+
+**Seen.** Lander-2 has a stuck bit until 89,998 s, and contradicts both rovers that have the other processor. Afterwards it agrees with them, and with lander-1, which is like it. One of those last agreements brings the warning.
+
+**Read,** since the trace cuts the cards short. `sorts_by_processor` asks that a node contradicts two unlike nodes and bears out its likes eight times, but not that it does both at one time. It is as in 0.7.0.
+
+A user is told that a steady program varies by processor, and checks across processors then count for nothing. **Likely fix:** demand a contradiction after the agreements.
+
+**Test.** `known_issue_a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor`.
+
+## A sale never ends
+
+**Seen.** Relay-1 holds the token, and meets only lander-1, which has no slots and does not take it. It offers the task to the end. The waits that it publishes for all others grow by a minute each minute, to 94 hours and more.
+That is [the known bug](../bugs/seeds-that-stall.md#a-sale-never-ends), which has the fix and the test.
+
+## An archive stows what its relay no longer carries
+
+**Seen.** The archive and the relay keep the pack from 92,836 s. The relay last could post to a lander at 93,408 s. The archive meets both landers for 18 hours, hears that the relay meets none, and never offers the pack.
+
+**Read.** The archive stows a pack after two hours, while the relay's profile still names a lander. A new profile wakes no stowed pack. 0.7.0 relieved no such relay at all.
+
+A user sees data stay on two copies, and nothing is lost. **Likely fix:** recheck the stowed packs when a relay's last lander lapses.
+
+**Test.** `known_issue_it_does_so_if_the_relay_has_only_just_left_the_landers`.
+
+## Rescued data stays
+
+Both end as [the known bug](../bugs/seeds-that-still-fail.md#rescued-data-stays-beside-a-full-relay) does. **Seen:**
+
+- **2535120036.** Rover-5 takes a token above the landers' at 25,603 s, as lander-1 deletes its copy, and moves the frame to a new pack. Lander-1 stores that. Lander-2 refuses it, and ends with 3 MB of room for its 15.
+- **3002120069.** Rover-4 moves the frame to a new pack at 106,281 s, and lander-3 stores that. It crosses rover-1 to rover-3, which reaches lander-1 only by letter, and never posts it. Why was not traced. That lander has 712 MB, and had refused the old pack for lack of room.
+
+## A sole host with a stuck bit
+
+The seed passes on f4576c6c, which is only a shift. **Seen** on 0.7.0: only rover-2 may run the two tasks, its bit is stuck, and its runs are unsure. Each has runs that differ, is flagged, and then has two equal runs accepted.
+That is [the known bug](../bugs/sole-host-with-a-stuck-bit.md).
