@@ -8,7 +8,7 @@
 
 **Test.** The script, and `a_result_is_held_back_while_it_may_be_built_on_a_withdrawn_task_of_an_unread_plan` in crates/core/tests/nodes/standing/rivals/unread.rs.
 
-**Cost.** Meanwhile sound results are held back too, if they come from over 256 inputs, or from raw data that the node never had. If that plan's file is lost for good, those need `--stale` for good.
+**Cost.** Meanwhile sound results are held back too, if they come from over 256 inputs, or from raw data that the node never had. That wait [has since got an end](unread-plan-blocks-unrelated-reads.md).
 
 **A wrong guess.** Rolls seemed to tell which names are raw, but most packs never get one.
 

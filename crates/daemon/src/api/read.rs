@@ -159,7 +159,8 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
     }
     let dataset = chosen?;
     let made = dataset.item.lineage().filter(|_| !query.stale);
-    if let Some(plan) = made.and_then(|made| node.unread_plan_behind(made.task)) {
+    if let Some(plan) = made.and_then(|made| node.unread_plan_behind(made.task, dataset.item.made))
+    {
         let name = &query.name;
         let message = format!(
             "catching up: plan {plan} has not all reached this node, so it cannot tell whether \

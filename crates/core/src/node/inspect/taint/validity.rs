@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use super::Taint;
 use crate::ids::{PlanId, TaskId};
 use crate::node::inspect::{Dataset, Inspector};
+use crate::pack::Stamp;
 use crate::plan::Outdated;
 
 /// A read follows no more inputs than this to find where a result comes from.
@@ -93,14 +94,21 @@ impl Taint {
 
 impl Inspector<'_> {
     /// A plan that has not all reached this node, and without which it cannot tell whether the task's
-    /// result may be used: its own, or one with a withdrawn task on which it may be built.
-    pub fn unread_plan_behind(&self, task: TaskId) -> Option<PlanId> {
+    /// result may be used: its own, or one with a withdrawn task on which it may be built. The second
+    /// is waited for only while it has a home from which it can come.
+    pub fn unread_plan_behind(&self, task: TaskId, made: Option<Stamp>) -> Option<PlanId> {
         if self.plan(task.plan).is_none() {
             return Some(task.plan);
         }
         let has_withdrawn =
             |&plan: &PlanId| self.marks().named.overlaps(&TaskId::range(plan, 0..u32::MAX));
-        let unread = self.node.plans.undefined().find(has_withdrawn)?;
+        let (plans, cx) = (&self.node.plans, &self.node.cx);
+        let is_awaited = |&plan: &PlanId| {
+            let began = cx.ledger.header(plan).and_then(|it| Stamp::at(it.submitted));
+            began.zip(made).is_none_or(|(began, made)| began.time() <= made.time())
+                && plans.homes_of(cx, plan).iter().any(|&it| !cx.suspects.is_gone(it))
+        };
+        let unread = plans.undefined().filter(has_withdrawn).find(is_awaited)?;
         (!self.is_of_known_origin(task)).then_some(unread)
     }
 

@@ -84,8 +84,8 @@ fn a_result_is_held_back_while_it_may_be_built_on_a_withdrawn_task_of_an_unread_
         }
         tell_all_but_the_definition(&mut bench, unread, &[1]);
         let node = bench.hosts[1].node.inspect(0);
-        let awaited =
-            [0, 1, 2, 3].map(|index| node.unread_plan_behind(TaskId { plan: readers, index }));
+        let awaited = [0, 1, 2, 3]
+            .map(|index| node.unread_plan_behind(TaskId { plan: readers, index }, None));
         let expected = is_withdrawn.then_some(unread);
         assert_eq!(awaited, [expected, expected, None, None]);
     }
