@@ -196,11 +196,13 @@ These are measurements and checks, with their methods.
 - [A thousand processes on one machine](runs/thousand-processes.md)
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
+- [Checks that were weakened for 0.8.0, and restored](runs/checks-changed-for-0.8.0.md)
 - [Costs at real size](runs/costs-at-real-size.md)
 - [Every script, after the work on the known losses](runs/every-script-after-the-known-losses.md)
 - [Flying the year](runs/flying-the-year.md)
 - [Leads that were ruled out](runs/leads-ruled-out.md)
 - [New seeds before the last fixes of the checks](runs/seeds-before-the-last-fixes.md)
+- [New seeds of 0.8.0](runs/seeds-of-0.8.0.md)
 - [Old against new](runs/old-against-new.md)
 - [Past runs at scale](runs/past-runs-at-scale.md)
 - [Past runs for speed](runs/past-runs-for-speed.md)
@@ -208,6 +210,7 @@ These are measurements and checks, with their methods.
 - [Reading the code against what it relies on](runs/checking-the-documents.md)
 - [Scripts whose set-up changed for 0.6.0](runs/changed-set-ups-of-0.6.0.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
+- [The first fixes for 0.8.0](runs/first-fixes-for-0.8.0.md)
 - [The main job after the fixes of the known losses](runs/the-main-job-after-the-known-losses.md)
 - [The main job of 0.6.0 on real processes](runs/real-processes-of-0.6.0.md)
 - [The record and an upgrade, on the code of 0.7.0](runs/record-of-0.7.0.md)
@@ -322,6 +325,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A closed pipe turned a failure into exit 0](bugs/closed-pipe-turns-failure-into-0.md)
 - [A contact stopped after 2,048 packs](bugs/contact-stops-after-2048-packs.md)
 - [A copied program turned off the vouch for a kind's installed files](bugs/copied-program-skips-vouching.md)
+- [A copy into a folder above a readable one threw away every run](bugs/copy-beside-readable-stops-tasks.md)
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
@@ -366,7 +370,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A fleet of over 128 nodes missed a clash with stranded data](bugs/large-fleet-misses-stranded-clash.md)
 - [A fleet of three nodes missed a name that was put twice](bugs/three-nodes-miss-stranded-clash.md)
 - [A folder in a closed `/tmp` cut both runs](bugs/closed-tmp-subfolder-cuts-both-runs.md)
+- [A folder in a large input of over 4,096 files could not be renamed](bugs/crowded-input-cannot-be-renamed.md)
 - [A follower went on with a revoked credential](bugs/follow-outlives-its-credential.md)
+- [A fork sent coming repeats back to a corrected redo](bugs/fork-sends-repeats-to-wrong-redo.md)
 - [A full `/tmp` cut both runs](bugs/full-tmp-cuts-both-runs.md)
 - [A full archive blocked repairs through its relay](bugs/full-archive-blocks-repair-by-relay.md)
 - [A full disk kept sent packs off the list](bugs/full-disk-seals-short.md)
@@ -449,6 +455,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node runs a bundle whose files have lost their execute bits](bugs/bundle-modes-not-checked.md)
 - [A node served a result that was built on a withdrawn one, while it lacked the plan](bugs/unread-plan-serves-withdrawn.md)
 - [A node served a result that was built on a withdrawn task of a plan that it lacked](bugs/unread-upstream-plan-serves-withdrawn.md)
+- [A node serves a revision's copy of a withdrawn task whose plan it lacks (open)](bugs/unread-plan-serves-withdrawn-copy.md)
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A node that was moved to another machine abstained for good](bugs/moved-node-abstains-for-good.md)
@@ -589,6 +596,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A run that outlasts its lease is stopped, though its node is in contact](bugs/long-run-loses-its-lease.md)
 - [A scratch file named `output` emptied the result](bugs/scratch-named-output-empties-result.md)
 - [A script fails if it enters a scratch folder and names a draft after its output](bugs/scratch-after-cd-fails-task.md)
+- [A script that noted, listed and left its working folder lost its inputs](bugs/getcwd-then-cd-loses-inputs.md)
 - [A script's own `${output}` emptied the result](bugs/own-output-variable-empties-result.md)
 - [A script's scratch folder led outside the task under a climbing path](bugs/climbing-path-leaves-scratch-folder.md)
 - [A seal lacked released names after a wipe under 0.4.0](bugs/wipe-before-upgrade-seals-short.md)
@@ -679,6 +687,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A wiped rover waits for its own frames](bugs/wiped-rover-waits-for-own-frames.md)
 - [A wiped rover's names held up tokens on other links](bugs/wiped-rovers-names-block-tokens.md)
 - [A withdrawal by node missed a revision between the first and the last](bugs/ran-on-misses-earlier-revision.md)
+- [A word such as `/root/d` or `/dev/stderr` barred a kind on an ordinary user's node](bugs/pattern-word-bars-kind.md)
 - [A word that named a path in `/tmp` made that path read-only](bugs/tmp-word-empties-result.md)
 - [A write to a large input could fail unseen](bugs/full-disk-cuts-write-to-input.md)
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
@@ -692,6 +701,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Alarms of the history check (K27)](bugs/k27-alarms-of-the-history-check.md)
 - [ambiguous-unmade-repeat](bugs/ambiguous-unmade-repeat.md)
 - [amend-of-repeats-half-applied](bugs/amend-of-repeats-half-applied.md)
+- [An absent rover's plan blocked unrelated reads for good](bugs/unread-plan-blocks-unrelated-reads.md)
 - [An amended deadline hid a released result from doubt](bugs/amended-deadline-hides-doubt.md)
 - [An archive's header could fill a node's memory](bugs/tree-header-fills-memory.md)
 - [An emptied relay took a restart for a wipe](bugs/emptied-relay-saves-nothing.md)
@@ -822,6 +832,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [In a large fleet, a wiped keeper never heard what it had kept](bugs/large-fleet-wipe-never-repaired.md)
 - [Inputs that nobody had kept urgent ones from being asked for](bugs/absent-inputs-crowd-out-present-ones.md)
 - [inputs-only-on-slotless-nodes](bugs/inputs-only-on-slotless-nodes.md)
+- [Java with its own error file met the bound on its heap unseen](bugs/own-error-file-hides-heap-cap.md)
 - [Joining a fork undid the cancel of another plan's task](bugs/joined-fork-undoes-readers-cancel.md)
 - [K10: one file became two plans](bugs/k10-one-file-two-plans.md)
 - [K11: duplicates that are never compared once the home is destroyed](bugs/k11-uncompared-after-a-lost-home.md)
@@ -936,6 +947,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [plan-over-released-raw-taken-then-flagged](bugs/plan-over-released-raw-taken-then-flagged.md)
 - [plan-takes-drained-raw-name](bugs/plan-takes-drained-raw-name.md)
 - [program-swapped-mid-run](bugs/program-swapped-mid-run.md)
+- [Programs that cope with a full heap failed](bugs/caught-heap-error-fails-task.md)
 - [put-counted-twice-on-small-file-system](bugs/put-counted-twice-on-small-file-system.md)
 - [put-deletes-last-copy-while-plan-arrives](bugs/put-deletes-last-copy-while-plan-arrives.md)
 - [put-of-released-result-lost](bugs/put-of-released-result-lost.md)
