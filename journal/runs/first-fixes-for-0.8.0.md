@@ -21,6 +21,10 @@ No tester has tried the commits after a092a5c0, which mend the runner's guards, 
 Of the 122, these are still open: new-plans-block-known-tokens, printing-program-cut-at-dot, cut-off-home-waits-for-absent-holders, known-last-lander-forgets-name,
 known-task-fails-beside-sound-result and known-absent-rover-costs-team-votes. revised-repeat-misses-redo only warns.
 
+On a release build of 1c85c272, 152 scripts of these bugs ended as expected: those of open bugs showed them, and the others did not. But pinned-repeat-undoes-release, which is open and a race, did not show.
+That leaves out the last three finds, which ran
+on later builds, and those that boot systemd. Of these, slice-limit-cuts-accepted-run was not run with its fix.
+
 ## The main job
 
 These are **simulated**, one run each, on `corvid gen --sols 1 --seed 313 --regime NAME`, of 200,010 tasks. All six audits were clean. The processor times are from a busy machine.
@@ -69,4 +73,5 @@ Second readers found nine tests that had become weaker, and [they were restored]
 - Early refusal of raw data, the two untraced alarms about evictions and power cuts, and most other bugs that were known in 0.7.0.
 - Resumable lists, and ballast in the swarm. The ladder and repeated puts have staged tests, but no check in the swarm.
 - The checks that 0.7.0 had eased, but for the lead of repeats. The further stories of the record.
+- A shorter manual. It has grown by 750 words, mostly since the known issues now list bugs that they had lacked.
 - Tests for [many open bugs](../bugs/open-without-a-test.md).
