@@ -68,6 +68,10 @@ The changelog has a step for each change that can break a program. These are the
 Second readers found nine tests that had become weaker, and [they were restored](checks-changed-for-0.8.0.md). These later changes had no second reader: `grants::gaps` now expects an unsure run where it expected no result,
 `many_small_inputs_…` states more memory, and the test of copied keys leaves out the notes of mounts. Abstaining witnesses and the hold beside an unread rival only withhold votes, and have no model check.
 
+Not every new test was seen to fail without its fix. For these, only a script showed the bug: long listings, the search in turns, chained plans' status, the two late disks, unread rivals,
+`--ran-on` across revisions, a second `distrust`, another kernel, late tasks in the metrics, rot in an item that is sent in parts, and a changed file in `/etc` that stops long tasks.
+The mark on reads in doubt, the ladder's cases with pins, and the swarm's comparison of `status` with the disks were never seen to fail. The early refusal of a huge revision has no test.
+
 ## Not begun
 
 - Early refusal of raw data, the two untraced alarms about evictions and power cuts, and most other bugs that were known in 0.7.0.
