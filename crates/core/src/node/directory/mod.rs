@@ -232,7 +232,7 @@ impl Directory {
         self.open.keys().copied().collect()
     }
 
-    fn namesakes_of(&self, name: &str) -> impl Iterator<Item = PlanId> {
+    pub fn namesakes_of(&self, name: &str) -> impl Iterator<Item = PlanId> {
         let key = NameKey::of(name);
         let namesakes = self.named.range((key, PlanId([0; 8]))..=(key, PlanId([u8::MAX; 8])));
         sorted(namesakes.map(|&(_, id)| id).chain(self.filed.names.equal(name.as_bytes())))

@@ -7,6 +7,7 @@
 mod graph;
 mod outdating;
 mod survey;
+mod unread;
 mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -23,6 +23,12 @@ pub(super) struct Graph<'a> {
     derived: BTreeMap<PlanId, Vec<PlanId>>,
 }
 
+/// The plans of whose tasks this edition or revision may have copies.
+pub(super) fn originals(plan: &Plan) -> impl Iterator<Item = PlanId> {
+    let replaced = plan.def().revision().into_iter().flat_map(|it| &it.replaces);
+    replaced.map(|it| it.0).chain(plan.def().edition().map(|it| it.of))
+}
+
 impl<'a> Graph<'a> {
     pub fn new(
         plans: &'a BTreeMap<PlanId, Arc<Plan>>,
@@ -34,8 +40,7 @@ impl<'a> Graph<'a> {
         for (&id, plan) in plans {
             readers.insert(plan.inputs_outline(), id);
             makers.insert(plan.outputs_outline(), id);
-            let replaced = plan.def().revision().into_iter().flat_map(|it| &it.replaces);
-            for source in replaced.map(|it| it.0).chain(plan.def().edition().map(|it| it.of)) {
+            for source in originals(plan) {
                 derived.entry(source).or_default().push(id);
             }
         }

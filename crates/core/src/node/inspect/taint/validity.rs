@@ -8,11 +8,7 @@ use rangemap::RangeSet;
 use super::Taint;
 use crate::ids::{PlanId, TaskId};
 use crate::node::inspect::{Dataset, Inspector};
-use crate::pack::Stamp;
 use crate::plan::Outdated;
-
-/// A read follows no more inputs than this to find where a result comes from.
-const MOST_INPUTS: u32 = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Validity {
@@ -93,50 +89,7 @@ impl Taint {
 }
 
 impl Inspector<'_> {
-    /// A plan that has not all reached this node, and without which it cannot tell whether the task's
-    /// result may be used: its own, or one with a withdrawn task on which it may be built. The second
-    /// is waited for only while it has a home from which it can come.
-    pub fn unread_plan_behind(&self, task: TaskId, made: Option<Stamp>) -> Option<PlanId> {
-        if self.plan(task.plan).is_none() {
-            return Some(task.plan);
-        }
-        let has_withdrawn =
-            |&plan: &PlanId| self.marks().named.overlaps(&TaskId::range(plan, 0..u32::MAX));
-        let (plans, cx) = (&self.node.plans, &self.node.cx);
-        let is_awaited = |&plan: &PlanId| {
-            let began = cx.ledger.header(plan).and_then(|it| Stamp::at(it.submitted));
-            began.zip(made).is_none_or(|(began, made)| began.time() <= made.time())
-                && plans.homes_of(cx, plan).iter().any(|&it| !cx.suspects.is_gone(it))
-        };
-        let unread = plans.undefined().filter(has_withdrawn).find(is_awaited)?;
-        (!self.is_of_known_origin(task)).then_some(unread)
-    }
-
-    /// Whether a short search leads from the task to nothing but raw data that is or was here.
-    fn is_of_known_origin(&self, task: TaskId) -> bool {
-        let is_raw = |name: &str| {
-            self.datasets(name).iter().any(|it| it.item.is_raw())
-                || !self.node.cx.book.raw(name).is_empty()
-        };
-        let (mut seen, mut open, mut left) = (BTreeSet::from([task]), vec![task], MOST_INPUTS);
-        while let Some(task) = open.pop() {
-            let Some(plan) = self.plan(task.plan) else { return false };
-            let Some(rest) = left.checked_sub(plan.block(task.index).input_count) else {
-                return false;
-            };
-            left = rest;
-            for input in plan.inputs(task.index) {
-                match self.node.plans.supplier(task.plan, &input) {
-                    Some(maker) => open.extend(seen.insert(maker).then_some(maker)),
-                    None if is_raw(&input) => {}
-                    None => return false,
-                }
-            }
-        }
-        true
-    }
-
-    /// The same for stored bytes, which several plans may make.
+    /// The [validity](Taint::validity) of stored bytes, which several plans may make.
     pub fn validity_of(&self, dataset: &Dataset) -> Validity {
         let own = dataset.item.lineage().map(|made| self.taint().validity(made.task));
         let mut validity = own.unwrap_or_default();

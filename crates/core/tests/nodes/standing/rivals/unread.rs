@@ -1,6 +1,8 @@
 //! Witnesses have the header and tokens of a plan that may be a rival, and lack its definition.
 
 use corvid_core::node::inspect::Wait;
+use corvid_core::pack::Stamp;
+use corvid_core::plan::{BlockKey, Editions};
 
 use super::*;
 use crate::bench::Host;
@@ -89,4 +91,98 @@ fn a_result_is_held_back_while_it_may_be_built_on_a_withdrawn_task_of_an_unread_
         let expected = is_withdrawn.then_some(unread);
         assert_eq!(awaited, [expected, expected, None, None]);
     }
+}
+
+/// Withdraws the plan's first task. So many tasks of other plans must then be refused by a node that
+/// has all, and held back by one that lacks only that plan's definition, though they were `made` then.
+fn assert_held_back(mut bench: Bench, plan: PlanId, made: Option<Stamp>, count: usize) {
+    let order = Order::Withdraw { reason: "-".into(), successor: None };
+    let tasks = vec![TaskId { plan, index: 0 }.alone()];
+    bench.command(1, Command::Order { plan, tasks, order }).unwrap();
+    (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    regroup(&mut bench, &[]);
+    let node = &bench.hosts[0].node;
+    let others = node.ledger().shards().filter_map(|(key, _)| match key {
+        ShardKey::Header(id) if id != plan => Some((id, node.ledger().header(id)?.tasks)),
+        _ => None,
+    });
+    let all = others.flat_map(|(plan, tasks)| (0..tasks).map(move |index| TaskId { plan, index }));
+    let (withdrawn, sound): (Vec<_>, Vec<_>) =
+        all.partition(|&it| node.inspect(0).withdrawal(it).is_some());
+    assert_eq!(withdrawn.len(), count);
+
+    let mut disk = bench.hosts[0].disk.clone();
+    disk.retain(
+        |key, _| !matches!(key, RecordKey::Shard(ShardKey::Part(it, _)) if it.plan == plan),
+    );
+    bench.restart(0, disk);
+    let node = bench.hosts[0].node.inspect(0);
+    for task in withdrawn {
+        assert_eq!(node.unread_plan_behind(task, made), Some(plan), "{task:?} is served");
+    }
+    assert!(sound.iter().any(|&it| node.unread_plan_behind(it, made).is_none()));
+}
+
+fn file_named(name: &str, blocks: Vec<BlockDef>) -> PlanDef {
+    PlanDef { name: name.into(), ..plan(0..5, blocks) }
+}
+
+#[test]
+fn so_is_a_copy_that_revisions_took_along_and_what_is_built_on_it() {
+    let mut bench = Bench::new();
+    let meshes = |word: &str| {
+        file_named(
+            "geo",
+            vec![BlockDef { args: vec![word.into()], ..block("mesh", 1, &[], false) }],
+        )
+    };
+    let geo = bench.submit(0, &meshes("1"));
+    let routes = bench.submit(0, &file_named("sol", vec![block("route", 1, &["mesh/1"], false)]));
+    regroup(&mut bench, &[&[0, 1, 2, 3, 4]]);
+    regroup(&mut bench, &[]);
+    for word in ["2", "3"] {
+        bench.hosts[0].node.revise(bench.now, geo, meshes(word)).unwrap();
+    }
+    let copy = bench.hosts[0].node.inspect(0).latest("route/1").unwrap();
+    bench.submit(0, &file_named("drives", vec![block("drive", 1, &[&copy], false)]));
+    assert_held_back(bench, routes, None, 3);
+}
+
+#[test]
+fn so_is_an_edition() {
+    let mut bench = Bench::new();
+    bench.put(0, "raw/1", "frame");
+    bench.submit(0, &file_named("tiles", vec![block("tile", 2, &["raw/{i}"], false)]));
+    let keys = [BlockKey::Editions(Editions { at: vec![20 * MINUTE], least_percent: 0 })].into();
+    let map = BlockDef { gather: true, keys, ..block("map", 1, &["tile/{1..2}"], false) };
+    let maps = bench.submit(0, &file_named("maps", vec![map]));
+    (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+    assert_held_back(bench, maps, None, 1);
+}
+
+#[test]
+fn so_is_the_result_of_a_rival_that_was_made_before_the_unread_plan_began() {
+    let mut bench = in_a_rollout();
+    bench.submit(0, &file_of("", &[]));
+    regroup(&mut bench, &[&[0, 2, 4]]);
+    let made = Stamp::at(bench.now);
+    bench.wait(MINUTE);
+    let later = bench.submit(1, &file_of("2", &[]));
+    assert_held_back(bench, later, made, 1);
+}
+
+#[test]
+fn so_is_an_older_result_with_the_same_name_and_bytes() {
+    let mut bench = Bench::new();
+    let mesh = || block("mesh", 1, &[], false);
+    bench.submit(0, &file_named("other", vec![block("other", 1, &[], false)]));
+    bench.submit(0, &file_named("old", vec![mesh()]));
+    bench.link_among(0..5);
+    assert!(bench.run_until(|it| it.accepted.len() == 2));
+    let made = Stamp::at(bench.now);
+    bench.wait(MINUTE);
+    let later = bench.submit(5, &file_named("new", vec![mesh()]));
+    bench.link_all();
+    assert!(bench.run_until(|it| it.accepted.len() == 3));
+    assert_held_back(bench, later, made, 1);
 }
