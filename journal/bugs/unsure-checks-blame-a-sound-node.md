@@ -17,7 +17,7 @@ By reading, the same bias could give trust back to a node that still had a stuck
 A node that knows its runs to be unsure now draws no checks but those of results in doubt, since nothing that it found could settle a question.
 If it is found faulty, only an operator can trust it again.
 
-**Left.** A difference was still dropped if its second run was unsure and differed too. That takes a node on which only some runs are unsure. It [now counts as unclear](spot-check-seeds-that-fail.md#nodes-whose-runs-are-unsure), but no test shows that the lean has gone: one that held runs against counts passed either way.
+**Left.** A difference was still dropped if its second run was unsure and differed too. That takes a node on which only some runs are unsure. It [now counts as unclear](spot-check-seeds-that-fail.md#nodes-whose-runs-are-unsure), and [every check counts once](checks-that-never-end-blame-a-sound-node.md), which a test shows for each way in which its runs can end.
 
 **Test.** `a_kind_that_varies_gets_no_node_blamed_beside_nodes_whose_runs_are_unsure` failed before.
 

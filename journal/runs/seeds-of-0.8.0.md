@@ -14,9 +14,9 @@ Any change shifts a seed, so that it passes on 0.7.0 says little. "New" is there
 
 | Seed | What the check says | New in 0.8.0 | State |
 | --- | --- | --- | --- |
-| [3045120052](#a-node-that-keeps-restarting-counts-only-agreements) | A sound rover is found faulty | Likelier | Open |
+| [3045120052](#a-node-that-keeps-restarting-counts-only-agreements) | A sound rover is found faulty | Likelier | Fixed |
 | [2345120043](#a-cut-output-counts-against-its-kind) | A steady kind varies | Likelier | Fixed |
-| [2345120004](#a-stuck-bit-that-passes-looks-like-a-processor) | The same | No | Open |
+| [2345120004](#a-stuck-bit-that-passes-looks-like-a-processor) | The same | No | Fixed |
 | [3045120001](#a-sale-never-ends) | A task never runs | No | Fixed |
 | [3045120056](#an-archive-stows-what-its-relay-no-longer-carries) | A pack has no third copy | No, a fix fell short | Open |
 | [2535120036 and 3002120069](#rescued-data-stays) | Released data is on a rover | No sign of it | Known, and open |
@@ -30,9 +30,9 @@ Rover-1, which has the same processor and stays up, needed a second run in 31 ch
 **Read.** A check that agrees counts after one run, and one that differs only after two. So rover-5 has a clean record, and is the control for rover-1. It is [the bias of unsure checks](../bugs/unsure-checks-blame-a-sound-node.md) again.
 0.7.0 counted alike, but a power cut lost the agreements that it had not published. Now they are saved.
 
-A user sees a sound node blamed, and its right results flagged. **Likely fix:** count a first run that differs as unclear until the second ends.
+A user sees a sound node blamed, and its right results flagged. It [is fixed](../bugs/checks-that-never-end-blame-a-sound-node.md).
 
-**Test.** `known_issue_a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting`. The blame came in two of five stagings that were tried.
+**Test.** `a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting`. The blame came in two of five stagings that were tried.
 
 ## A cut output counts against its kind
 
@@ -50,9 +50,9 @@ A user sees a sound node blamed, and its right results flagged. **Likely fix:** 
 
 **Read,** since the trace cuts the cards short. `sorts_by_processor` asks that a node contradicts two unlike nodes and bears out its likes eight times, but not that it does both at one time. It is as in 0.7.0.
 
-A user is told that a steady program varies by processor, and checks across processors then count for nothing. **Likely fix:** demand a contradiction after the agreements.
+A user is told that a steady program varies by processor, and checks across processors then count for nothing. It [is fixed](../bugs/passing-stuck-bit-looks-like-a-processor.md).
 
-**Test.** `known_issue_a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor`.
+**Test.** `a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor`.
 
 ## A sale never ends
 

@@ -5,6 +5,7 @@
 
 mod absences;
 mod bench;
+mod checks;
 mod dead_ends;
 mod definitions;
 mod editions;

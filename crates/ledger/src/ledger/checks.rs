@@ -81,9 +81,10 @@ pub struct Tally {
     pub agreed: u16,
     pub wavered: u16,
     pub contradicted: u16,
-    /// Checks that differed in an unsure run, which a failed write may explain.
+    /// Checks that differed in an unsure run, which a failed write may explain, or that lack their second run.
     pub unclear: u16,
-    /// The agreements since the last difference.
+    /// The agreements since its last difference. If it has none, since the checker last
+    /// contradicted another node.
     pub calm: u16,
     /// When the earliest contradicted result was made.
     pub earliest: Option<Millis>,
@@ -100,7 +101,7 @@ pub enum Outcome {
     Wavered,
     /// They agreed with each other, and not with the result that was made at this time.
     Contradicted(Millis),
-    /// An unsure run differed.
+    /// A run differed, and no two sure ones tell why.
     Unclear,
 }
 
@@ -125,6 +126,11 @@ impl Tally {
         self.differed() > 0 && self.calm < CALM
     }
 
+    /// The checks of a maker that never differed, which came before another was last contradicted.
+    fn before_contradiction(self) -> u32 {
+        self.count().saturating_sub(self.calm.into())
+    }
+
     /// What counts once the maker has so many pardons. The checker's wavering was not forgiven.
     fn after(self, pardons: u32) -> Option<Self> {
         let Self { agreed, wavered, unclear, calm, .. } = self;
@@ -142,6 +148,9 @@ impl Tally {
     }
 
     fn halve(&mut self, times: u32) {
+        if self.differed() == 0 {
+            self.calm = self.calm.checked_shr(times).unwrap_or(0);
+        }
         for count in
             [&mut self.agreed, &mut self.wavered, &mut self.contradicted, &mut self.unclear]
         {
@@ -196,6 +205,20 @@ impl Sheet {
                 tally.earliest = Some(tally.earliest.map_or(made, |known| known.min(made)));
                 tally.unmatched = tally.unmatched.max(Some(made));
             }
+        }
+    }
+
+    /// The checker has contradicted another node, which no fault is known to explain.
+    pub fn note_contradiction(&mut self) {
+        self.tallies.values_mut().filter(|it| it.differed() == 0).for_each(|it| it.calm = 0);
+    }
+
+    /// Takes back a check that has counted as unclear since its first run, unless it was left out since.
+    pub fn take_back_unclear(&mut self, maker: NodeId, counted: Millis) {
+        let tally =
+            self.tallies.get_mut(&maker).filter(|it| it.unclear > 0 && self.from <= counted);
+        if let Some(tally) = tally {
+            (tally.unclear, tally.calm) = (tally.unclear - 1, tally.calm.saturating_sub(1));
         }
     }
 

@@ -465,8 +465,7 @@ fn known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_fl
 
 /// As in seed 3045120052. Each start of the lander lasts for one run, and a check that differs takes two.
 #[test]
-#[should_panic(expected = "faulty, which is sound")]
-fn known_issue_a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting() {
+fn a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarting() {
     let varying = Varying { share: 0.5, ..Varying::default() };
     let options = Options { varying: [("work".into(), varying)].into(), ..Options::default() };
     let script = Script::new().rovers(1, "64 GB").landers(1);
@@ -481,22 +480,37 @@ fn known_issue_a_varying_kind_gets_no_node_blamed_beside_one_that_keeps_restarti
     audited(world);
 }
 
-/// As in seed 2345120004. The lander contradicts two unlike nodes, recovers, and then bears out its like.
-#[test]
-#[should_panic(expected = "varies, which is steady")]
-fn known_issue_a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor() {
+/// The lander checks two unlike nodes for three hours, and only then meets its like.
+fn meets_its_like_late(options: Options, fault: Option<FaultKind>) -> Simulation {
     let processors = [("lander-1".into(), 1), ("rover-3".into(), 1)].into();
     let script = Script::new().rovers(3, "64 GB").landers(1);
-    let options = Options { processors, ..Options::default() };
+    let options = Options { processors, ..options };
     let mut world = script.submit("lander-1", &shares(1..=3, 3000)).start_exactly(options);
     let [one, other, like, lander] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
     world.connect(lander, one, FAST);
     world.connect(lander, other, FAST);
-    world.inject(lander, FaultKind::StuckBit { share: 1.0, lasting: 3 * HOUR });
+    if let Some(fault) = fault {
+        world.inject(lander, fault);
+    }
     world.run_until(3 * HOUR).unwrap();
     world.connect(lander, like, FAST);
     world.run_until(12 * HOUR).unwrap();
-    audited(world);
+    world
+}
+
+/// As in seed 2345120004.
+#[test]
+fn a_stuck_bit_that_passes_is_not_taken_for_a_kind_that_varies_by_processor() {
+    let fault = FaultKind::StuckBit { share: 1.0, lasting: 3 * HOUR };
+    audited(meets_its_like_late(Options::default(), Some(fault)));
+}
+
+#[test]
+fn a_kind_that_does_vary_so_is_named_though_the_like_comes_late() {
+    let varying = [("work".into(), Varying { by_processor: true, ..Varying::default() })].into();
+    let world = meets_its_like_late(Options { varying, ..Options::default() }, None);
+    let named = view(&world, NodeId(3)).varying_kinds().into_iter().map(|it| it.how);
+    assert_eq!(Vec::from_iter(named), [Variation::Processors]);
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub struct Check {
     pub expected: Vec<Option<Expected>>,
     /// What its runs gave so far.
     given: Vec<Vec<Hash>>,
+    /// When its first run was counted, in mission time.
+    counted: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +92,8 @@ pub struct Expected {
 
 impl Check {
     fn new((task, run): (TaskId, RunId), purpose: Purpose, patient_until: Millis) -> Self {
-        Self { task, run, purpose, patient_until, expected: Vec::new(), given: Vec::new() }
+        let (expected, given, counted) = Default::default();
+        Self { task, run, purpose, patient_until, expected, given, counted }
     }
 
     /// After it has had to give way. It begins anew, since its runs must be close together.
@@ -265,8 +268,10 @@ impl WorkMut<'_> {
         let made = check.expected.iter().flatten().filter_map(|it| it.made).max();
         let outcome = match check.given.len() {
             0 if wrong.is_empty() => Some(Outcome::Agreed(made)),
-            // Without the unsure runs that differ, those that agree would make any kind look steady.
-            0 | 1 if !wrong.is_empty() && !is_sure => Some(Outcome::Unclear),
+            // It counts at once, as one that agrees does. Otherwise any kind would look steady on a node
+            // whose runs are unsure, or whose second runs never end.
+            0 => Some(Outcome::Unclear),
+            1 if !wrong.is_empty() && !is_sure => None,
             1 if !wrong.is_empty() && is_settled => {
                 Some(Outcome::Contradicted(made.unwrap_or(now)))
             }
@@ -275,6 +280,9 @@ impl WorkMut<'_> {
         };
         self.work.checks.is_unsaved = true;
         if let Some(outcome) = outcome.filter(|_| self.is_evidence(check.task, check.run, made)) {
+            if let Some(counted) = check.counted.replace(now) {
+                self.work.checks.card.sheet(kind.clone(), now).take_back_unclear(maker, counted);
+            }
             self.count_check(&kind, maker, outcome);
         }
         if !wrong.is_empty() && !is_sure {
@@ -301,6 +309,12 @@ impl WorkMut<'_> {
         let sheet = checks.card.sheet(kind.into(), now);
         let is_first = sheet.tallies.is_empty();
         sheet.count((maker, pardons), outcome, now);
+        if matches!(outcome, Outcome::Contradicted(_))
+            && maker != me
+            && !checks.faulty.contains(&maker)
+        {
+            sheet.note_contradiction();
+        }
         (checks.untold, checks.is_card_stale) = (checks.untold + 1, true);
         let differs = !matches!(outcome, Outcome::Agreed(_) | Outcome::Unclear) && !is_excused;
         checks.card.calm = match outcome {
