@@ -17,7 +17,7 @@ The first three seeds are tests in crates/sim/tests/sim/stalls.rs, which are exp
 
 ## The last lander alone remembers its own names
 
-Later changes have shifted this seed, and it passes. [A script on real nodes](../../tests/bugs/known-last-lander-forgets-name/README) has replaced its test, and is expected to fail.
+Later changes have shifted this seed, and it passes. [A script on real nodes](../../tests/bugs/known-last-lander-forgets-name/README) has replaced its test, and the bug [is fixed](known-last-lander-forgets-name.md).
 
 ```sh
 corvid swarm --seeds 2335060159 --trace lander-1,lander-3,rover-2,rover-4

@@ -11,7 +11,7 @@ Other bytes were then taken under an old name with no flag, and a late duplicate
 | **A question and an answer in the ledger, each replacing the last** | No new message, and a ledger holds at most one answer for each node that asks |
 
 **The rule.** A mark keeps its two tokens, so the ledger already says who should have each page. Those are the pack's *scribes*. If one is retired, or has been missed for a `silence`, every lander and archive that knows
-of the pack stands in. Beside the fleet's last one, so does the pack's maker, which spreads the book over the rovers. Once an hour a node compares its charge with its book.
+of the pack stands in. Beside the fleet's last one, so does the pack's maker, which spreads the book over the rovers. If that is no rover or is gone, [the first rover does](../bugs/known-last-lander-forgets-name.md). Once an hour a node compares its charge with its book.
 
 - In a fleet with no lander or archive, the first two rovers that are not missing stand in. At first none did, which `rovers_replace_a_lost_scribe_once_no_lander_is_left` shows.
 - Only scribes answer, and only once the pack has left them. Another node's page may have just some of the lines, and would end the search.

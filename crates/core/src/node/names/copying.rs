@@ -1,8 +1,8 @@
 //! Keeping each released pack's page of the [book](crate::book) on two disks.
 //!
 //! The page is all that is left of the pack. Its *scribes* are the keepers that the mark names. If one of
-//! them is missing, the landers and archives stand in, and beside the last of those the pack's maker.
-//! In a fleet that has none, the first two rovers do.
+//! them is missing, the landers and archives stand in, and beside the last of those the rover that made
+//! the pack, or else the first rover. In a fleet that has none, the first two rovers do.
 //! A scribe that lacks pages asks for them, and another answers with a few at a time.
 //!
 //! Both go through the ledger, so they take any way that facts take. Each replaces the last, so a
@@ -112,8 +112,12 @@ impl NamesMut<'_> {
         let has_no_station = self.storage.custody().highest_role() == Role::Rover;
         let is_deputy = is_station(&cx.me)
             || has_no_station && cx.fleet.ids().filter(is_there).take(2).any(|it| it == cx.me);
+        let is_rover =
+            |node: &NodeId| cx.fleet.contains(*node) && !is_station(node) && is_there(node);
+        let first_rover = cx.fleet.ids().find(is_rover);
         let is_scribe = |maker, cell: &PackCell| {
-            let stands_in = is_deputy || has_one_station && maker == cx.me;
+            let second = || Some(maker).filter(is_rover).or(first_rover);
+            let stands_in = is_deputy || has_one_station && second() == Some(cx.me);
             cell.kept_by(cx.me) || stands_in && cell.keepers().filter(is_there).count() < 2
         };
         let present = Vec::from_iter(cx.fleet.ids().filter(is_there));

@@ -306,10 +306,10 @@ fn wipe_in_turn(bench: &mut Bench, nodes: &[usize], links: &[(usize, usize)]) {
 }
 
 /// Enough released raw data for several answers. Gives its names.
-fn release_many(bench: &mut Bench) -> Vec<String> {
+fn release_many(bench: &mut Bench, maker: usize) -> Vec<String> {
     let names = Vec::from_iter((0..3_000).map(|k| format!("raw/{k}")));
     for name in &names {
-        bench.put(2, name, "first");
+        bench.put(maker, name, "first");
     }
     bench.link_all();
     pass(bench, 1);
@@ -328,7 +328,7 @@ fn raw_fingerprints_outlive_the_wipe_of_every_holder_in_turn() {
     for (mut bench, links) in
         [(Bench::new(), direct), (Bench::new(), by_a_rover), (Bench::in_a_large_fleet(), direct)]
     {
-        let names = release_many(&mut bench);
+        let names = release_many(&mut bench, 2);
         wipe_in_turn(&mut bench, &[2, 0, 1, 0], &links);
         assert!((0..2).all(|lander| knows_all(&mut bench, lander, &names)), "{links:?}");
         assert!(
@@ -363,13 +363,29 @@ fn a_page_comes_back_within_minutes_though_it_was_only_just_written() {
 #[test]
 fn they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last() {
     let mut bench = Bench::new();
-    let names = release_many(&mut bench);
+    let names = release_many(&mut bench, 2);
     for peer in 0..NODES {
         bench.cut(1, peer);
     }
     pass(&mut bench, 56);
     wipe_in_turn(&mut bench, &[2, 0], &[(0, 2)]);
     assert!(knows_all(&mut bench, 0, &names));
+}
+
+#[test]
+fn so_they_do_if_their_maker_is_the_last_lander_or_is_lost_too() {
+    for (maker, lost) in [(0, &[1][..]), (1, &[1]), (2, &[1, 2])] {
+        let mut bench = Bench::new();
+        let names = release_many(&mut bench, maker);
+        for &node in lost {
+            (0..NODES).for_each(|peer| bench.cut(node, peer));
+            bench.command(0, Command::Retire(NodeId(node as u16))).unwrap();
+        }
+        pass(&mut bench, 4);
+        let rovers = (2..NODES).filter(|it| !lost.contains(it));
+        wipe_in_turn(&mut bench, &[0], &Vec::from_iter(rovers.map(|it| (0, it))));
+        assert!(knows_all(&mut bench, 0, &names), "what was put on node {maker} is forgotten");
+    }
 }
 
 #[test]
