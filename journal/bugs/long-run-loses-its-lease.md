@@ -33,7 +33,7 @@ Each row above now takes one run. `a_linked_holder_finishes_a_run_that_outlasts_
 
 ## What is left
 
-A tester that is a model saw a hung program end at its time limit on real nodes, and its task move on. It found two faults, and the second is open.
+A tester that is a model saw a hung program end at its time limit on real nodes, and its task move on. It found two faults.
 
 **A frozen warden kept its token.** The warden enforces the time limit, so while that process was stopped, the node added leases without end. 0.6.0 lost the token, and finished.
 The core cannot simply stop at the limit: that is in real time, leaves out pauses, and begins again with each start within a run. At 120 times the speed, the demo's map would lose its lease again.
@@ -41,7 +41,4 @@ So the runner looks at a run's warden every two time limits, and continues it if
 [The script](../../tests/bugs/frozen-warden-keeps-its-token/README) shows the case. By reading, a warden that a debugger or a cgroup's freezer holds, while its node runs, still keeps the token.
 
 **A task fails beside its sound result.** This needs no added lease. One side of a cut has an unsaved result, and the other has claimed the task in a higher epoch and failed it on three nodes.
-When they meet, the claim gives up on the result, and the witnesses give up on the task before the bytes have crossed. They cannot wait for every such result, since nothing says that one of an earlier epoch is lost.
-Its maker could say that it still has it, but that word would race with the votes. `known_issue_a_result_on_its_way_outweighs_the_failures_of_a_later_claim` in crates/core/tests/nodes/dead_ends.rs shows it.
-
-[A script on real nodes](../../tests/bugs/known-task-fails-beside-sound-result/README) shows the task that fails beside its sound result, and is expected to fail.
+When they meet, the claim gives up on the result, and the witnesses give up on the task before the bytes have crossed. That [has since been fixed](known-task-fails-beside-sound-result.md).

@@ -802,17 +802,55 @@ fn a_cancelled_task_is_cancelled_once_its_result_has_made_way() {
     assert_eq!(stage_after_making_way(bench, task), Stage::Cancelled, "it stays local");
 }
 
-#[test]
-#[should_panic(expected = "it fails beside its sound result")]
-fn known_issue_a_result_on_its_way_outweighs_the_failures_of_a_later_claim() {
-    let (mut bench, task) = result_beside_three_failures(2);
+/// All meet for ten minutes, in which news crosses and no pack does.
+fn exchange_news(bench: &mut Bench) {
     bench.link_all();
-    // News is quicker than the result's bytes.
     for _ in 0..10 {
         let lanes = Vec::from_iter(bench.lanes.keys().copied());
         while lanes.iter().filter(|&&(from, to)| bench.deliver(from, to)).count() > 0 {}
         bench.wait(MINUTE);
     }
+}
+
+#[test]
+fn a_result_on_its_way_outweighs_the_failures_of_a_later_claim() {
+    let (mut bench, task) = result_beside_three_failures(2);
+    exchange_news(&mut bench);
     let is_final = bench.run_until(|bench| bench.finals.contains(&task));
     assert!(is_final, "it fails beside its sound result");
+}
+
+#[test]
+fn it_is_awaited_while_its_node_is_away_for_up_to_the_silence() {
+    for returns in [true, false] {
+        let (mut bench, task) = result_beside_three_failures(2);
+        exchange_news(&mut bench);
+        isolate(&mut bench, 2);
+        let until = bench.now + bench.fleet.silence / 2;
+        bench.run_until(|it| it.now >= until);
+        assert_eq!(stages(&bench, task.plan), [Stage::Local]);
+        if returns {
+            bench.link_all();
+        }
+        let end = if returns { Stage::Accepted } else { Stage::Failed };
+        assert!(bench.run_until(|it| stages(it, task.plan) == [end]), "{end:?}");
+    }
+}
+
+#[test]
+fn it_is_not_awaited_once_its_node_has_lost_it() {
+    let (bench, task) = result_beside_three_failures(2);
+    assert_eq!(stage_after_making_way(bench, task), Stage::Failed);
+
+    let (mut bench, task) = result_beside_three_failures(2);
+    exchange_news(&mut bench);
+    bench.restart(2, Default::default());
+    bench.link_all();
+    let until = bench.now + 60 * MINUTE;
+    bench.run_until(|it| it.now >= until);
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    let tasks = vec![task.alone()];
+    bench.command(0, Command::Order { plan: task.plan, tasks, order: Order::Cancel }).unwrap();
+    retry(&mut bench, task);
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
 }

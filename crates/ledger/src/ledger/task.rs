@@ -319,10 +319,13 @@ impl TaskCell {
     pub fn possible_results(&self) -> impl Iterator<Item = &Run> {
         self.runs.iter().filter(|run| {
             let is_in_vain = run.is_passed_over() && run.is_deleted();
-            run.stands()
-                && !is_in_vain
-                && (run.marks.has(Marks::SAVED) || run.epoch >= self.epoch())
+            run.stands() && !is_in_vain && !self.has_abandoned(run)
         })
+    }
+
+    /// Whether a claim has given up on the run. Its result counts again if it is saved after all.
+    pub fn has_abandoned(&self, run: &Run) -> bool {
+        !run.marks.has(Marks::SAVED) && run.epoch < self.epoch()
     }
 
     /// Those of them that are not passed over.

@@ -1,5 +1,6 @@
 //! Acceptance: judging the results that are here, voting on them, and the terms that give the right to.
 
+mod abandoned;
 mod backing;
 mod comparing;
 mod doubts;
@@ -35,6 +36,8 @@ pub struct Acceptance {
     undelivered: BTreeSet<TaskId>,
     /// Questions about fingerprints, and answers, that are posted together at the end of the step.
     unposted: BTreeSet<(TaskId, Post)>,
+    /// The tasks that have no attempt left, and wait for an abandoned result of this node's.
+    abandoned: BTreeSet<TaskId>,
     doubts: Doubts,
     contests: Contests,
     panels: Panels,

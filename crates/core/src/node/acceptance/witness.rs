@@ -20,6 +20,7 @@ impl AcceptanceMut<'_> {
     /// for itself, so none waits for another.
     pub fn count_votes(&mut self, plan: PlanId, tasks: Range<u32>) {
         self.accept_decisions(plan, tasks.clone());
+        self.note_abandoned(plan, tasks.clone());
         self.vote_and_count(plan, tasks, false);
         // Its votes may have freed this node to back another.
         if !self.plans.is_carried(plan) && !self.plans.is_outvoted(plan) {
@@ -52,6 +53,7 @@ impl AcceptanceMut<'_> {
     /// retirement or a node that is given up for gone. Nor does any such change end a wait for sweeps.
     pub fn review_dead_ends(&mut self) {
         self.review_sole_hosts();
+        self.review_abandoned();
         let takes_part = |&(plan, known): &(PlanId, &Known)| {
             let terms = self.cx.ledger.terms_of(plan);
             known.header.homes.contains(&self.cx.me)

@@ -19,7 +19,9 @@ pub use self::effort::Effort;
 use self::new_disk::NewDisk;
 use self::pace::Pace;
 pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
-pub use self::stage::{Case, Chances, DeadEnd, Stage, live_runs, lost_runs, retrial};
+pub use self::stage::{
+    Case, Chances, DeadEnd, Stage, abandoned_runs, live_runs, lost_runs, retrial,
+};
 pub use self::suspects::Suspects;
 pub use self::tasks::{MOST_READS, check_priority, kind_digest};
 pub use self::wakes::LEEWAY;

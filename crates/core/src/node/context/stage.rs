@@ -65,6 +65,11 @@ pub fn live_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.runs.iter().filter(|run| run.stands() && !run.is_deleted())
 }
 
+/// Those of them on which a claim gave up.
+pub fn abandoned_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
+    live_runs(cell).filter(|run| cell.has_abandoned(run))
+}
+
 /// The cell as it will be once the fleet has added this fact.
 fn after(cell: &TaskCell, mut fact: Option<TaskCell>) -> Option<TaskCell> {
     if let Some(fact) = &mut fact {
@@ -118,6 +123,8 @@ pub struct Chances {
     fleet: Arc<Fleet>,
     attempts: usize,
     retired: Arc<[NodeId]>,
+    /// Those that have been unheard of for the fleet's `silence`.
+    silent: Arc<[NodeId]>,
     /// Those that are not gone, and have not been heard of since this node took up its fleet file.
     unheard: Arc<[NodeId]>,
     /// Those that were heard of, and that only a later fleet file has.
@@ -138,7 +145,9 @@ impl Chances {
         let unheard = cx.fleet.ids().filter(is_unheard).collect();
         let heard = cx.clocks.beacons(cx.now).map(|beacon| beacon.start.node);
         let added = heard.filter(|&node| !cx.fleet.contains(node)).collect();
-        Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, unheard, added, offered }
+        let silent = cx.fleet.ids().filter(|&node| cx.suspects.is_silent(node)).collect();
+        let (fleet, attempts) = (cx.fleet.clone(), cx.attempts());
+        Self { fleet, attempts, retired, silent, unheard, added, offered }
     }
 
     pub fn stage(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
@@ -242,7 +251,13 @@ impl Chances {
         } else if may_begin_afresh {
             return None;
         } else if cell.is_spent(self.attempts) {
-            return (!self.awaits_room(cell)).then_some(DeadEnd::Attempts);
+            // News is quicker than bytes. A node that has lost its result says so.
+            let may_come = |run: &Run| {
+                let maker = run.id.start.node;
+                cell.suffices(run, verify) && is_left(&maker) && !self.silent.contains(&maker)
+            };
+            let waits = self.awaits_room(cell) || abandoned_runs(cell).any(may_come);
+            return (!waits).then_some(DeadEnd::Attempts);
         }
         let demand = block.map(|block| block.demand(&self.fleet));
         // Nothing tells what a node can run that this node's fleet file lacks.

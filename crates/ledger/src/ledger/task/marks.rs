@@ -18,7 +18,7 @@ impl Marks {
     pub const REFUSED: Self = Self(1 << 2);
     /// It may never be grounded, so until it is, the task runs again. Its votes stand.
     pub const PASSED_OVER: Self = Self(1 << 3);
-    /// A release took its bytes before it was judged.
+    /// A release took its bytes before it was judged, or its node lost them after a claim gave up on it.
     pub const DELETED: Self = Self(1 << 4);
     /// It was gathered without an input that exists.
     pub const SHORT: Self = Self(1 << 5);

@@ -87,7 +87,7 @@ impl StorageMut<'_> {
         for (range, cell) in all.flat_map(|tasks| self.cx.ledger.tasks(id, tasks)) {
             let is_stopped = cell.cancelled() && !cell.closed && cell.withdrawn().is_none();
             for run in cell.runs.iter().filter(|run| is_stopped && run.is_deleted()) {
-                if cell.marked(run.id, Marks::REFUSED) {
+                if cell.marked(run.id, Marks::REFUSED) || cell.has_abandoned(run) {
                     continue;
                 }
                 let stands = |&task: &u32| match cell.marked(run.id, Marks::GROUNDED) {
