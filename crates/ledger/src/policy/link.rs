@@ -26,6 +26,10 @@ pub trait Links {
     /// `None` if the peer is not in reach.
     fn link(&self, peer: NodeId) -> Option<Link>;
 
+    /// For how long links that are up are likely to take a result home from this node or a peer in
+    /// reach, and to get it accepted. It is 0 for any other node.
+    fn open_for(&self, node: NodeId, home: NodeId) -> Millis;
+
     /// What one contact can carry on average, if anything tells.
     fn usual_contact_bytes(&self) -> Option<u64>;
 

@@ -3,6 +3,7 @@
 mod chains;
 mod prices;
 mod relaying;
+mod tails;
 mod urgent;
 
 use corvid_core::ids::{NodeId, TaskId};

@@ -4,6 +4,7 @@ mod contacts;
 mod correspondents;
 mod invariants;
 mod link_stats;
+mod open_ways;
 mod ration;
 mod room;
 mod scans;

@@ -92,16 +92,16 @@ impl Links for Summary<'_> {
     }
 
     fn link(&self, peer: NodeId) -> Option<Link> {
-        let Peer { send_queue, since, .. } = self.neighbours.receiver(peer)?;
+        let Peer { send_queue, .. } = self.neighbours.receiver(peer)?;
         Some(Link {
             bytes_per_s: send_queue.window.bytes_per_s(),
-            left: self.neighbours.contacts.links.likely_left(
-                peer,
-                self.cx.now - since,
-                self.cx.mission_time(),
-            ),
+            left: self.neighbours.link_left(self.cx, peer)?,
             queued_bytes: send_queue.window.queued_bytes(),
         })
+    }
+
+    fn open_for(&self, node: NodeId, home: NodeId) -> Millis {
+        self.neighbours.open_for(self.cx, node, home)
     }
 
     fn usual_contact_bytes(&self) -> Option<u64> {

@@ -206,11 +206,21 @@ impl TransportMut<'_> {
         }
     }
 
+    fn open_ways(&self) -> Vec<u64> {
+        let is_home = self.plans.open().any(|(_, known)| known.home == self.cx.me);
+        self.neighbours.open_ways(self.cx, is_home)
+    }
+
     pub fn send_load(&mut self, to: NodeId) {
+        self.send_load_and_ways(to, &self.open_ways());
+    }
+
+    fn send_load_and_ways(&mut self, to: NodeId, ways: &[u64]) {
         let taken = self.neighbours.peers.get(&to).map_or(0, |peer| peer.taken);
         let spare_percent = self.cx.policy.borrow().spare_percent().map(u64::from);
         let mut load = self.summary().load();
         load.figures = load.figures.with(Figure::SparePercent, spare_percent);
+        load.figures = load.figures.with_all(Figure::OpenWay, ways.iter().copied());
         load.figures = self.storage.tell_of_thirds(self.cx, to, load.figures);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
         let running = self.slots.long_runs(self.cx);
@@ -234,10 +244,11 @@ impl TransportMut<'_> {
         self.cx.pace.status_wanted = false;
         self.cx.pace.last_status = self.cx.now;
         self.cx.wake_at(self.cx.pace.next_status());
+        let ways = self.open_ways();
         let level = self.neighbours.peers.iter().filter(|(_, peer)| peer.level);
         for peer in level.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.send_clocks(peer);
-            self.send_load(peer);
+            self.send_load_and_ways(peer, &ways);
         }
     }
 
