@@ -186,7 +186,7 @@ def many(planner: Planner, pids: list[int], case: Case, options: Any) -> tuple[f
     spent = Counter[tuple[str, str]]()
     with ExitStack() as stack:
         if options.profile:
-            record = ["perf", "record", "-q", "-g", "-F", "2000", "-o", options.profile]
+            record = ["perf", "record", "-q", "-g", "-F", "15000", "-o", options.profile]
             perf = subprocess.Popen([*record, "-p", ",".join(map(str, below(pids)))])
             stack.callback(stack.enter_context(perf).send_signal, signal.SIGINT)
             time.sleep(1)

@@ -35,7 +35,7 @@ pub fn leave_out(helper: Pid) {
 pub fn reap_helper(helper: Pid) {
     LEFT_OUT.with_borrow_mut(|all| all.retain(|&it| it != helper));
     wake(helper);
-    let _ = waitpid(Some(helper), WaitOptions::empty());
+    let _ = waitpid(Some(helper), WaitOptions::from_bits_retain(libc::__WALL as u32));
 }
 
 /// Waits until a helper has answered or ended.
@@ -102,7 +102,14 @@ impl Census {
 pub fn has_left_nothing(leader: Pid) -> bool {
     // Its children have become the warden's.
     let listed = machine::first_page("/proc/thread-self/children".as_ref());
-    listed.is_some_and(|children| parse_pid(children.trim_end()) == Some(leader))
+    let is_helper = |it: &Pid| LEFT_OUT.with_borrow(|helpers| helpers.contains(it));
+    listed.is_some_and(|children| {
+        children
+            .split_ascii_whitespace()
+            .filter_map(parse_pid)
+            .filter(|it| !is_helper(it))
+            .eq([leader])
+    })
 }
 
 /// Whether the task, which is over, is known never to have had another process or thread.

@@ -11,6 +11,7 @@ mod inherited;
 mod inputs;
 mod joins;
 mod keeper;
+mod lasting;
 mod lessons;
 mod listener;
 mod log;
@@ -58,6 +59,7 @@ pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
 use self::keeper::Keeper;
+use self::lasting::Lasting;
 use self::lessons::Habits;
 pub use self::lessons::Lessons;
 use self::log::Log;
@@ -145,6 +147,7 @@ struct Warden {
     counts: Option<File>,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
+    lasting: Lasting,
     counter: Option<Counter>,
     kills: Kills,
     forks: RefusedForks,
@@ -174,6 +177,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         counts: None,
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
+        lasting: Lasting::default(),
         counter: None,
         kills: Kills::default(),
         forks: RefusedForks::default(),
@@ -564,7 +568,6 @@ impl Warden {
         if reopenings && held.is_none() {
             return Err(io::Error::other(UNWATCHED).into());
         }
-        let filter = held.map(openings::filter).transpose().map_err(io::Error::other)?;
         if held.is_none() && places.go_unheard() {
             tripwire = openings::tripwire(places.held()).map_err(io::Error::other)?;
             launch.tripwire = Some(&tripwire);
@@ -575,6 +578,10 @@ impl Warden {
         let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);
         let outsiders = matches!(order.program, Program::Command { .. }).then(begin).transpose()?;
         processors.as_mut().map(Processors::join);
+        let mut lent =
+            held.and_then(|it| self.lasting.lend(it, processors.as_ref().map(Processors::set)));
+        let filter = held.filter(|_| lent.is_none()).map(openings::filter);
+        let filter = filter.transpose().map_err(io::Error::other)?;
         let started = match &order.program {
             Program::Command { words, .. } => {
                 let words = lessons.habits.joins.words(words);
@@ -585,7 +592,7 @@ impl Warden {
                     .map(|pid| (pid, None))
             }
         };
-        let (leader, listener) = started.map_err(|error| match error.kind() {
+        let (leader, mut listener) = started.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
@@ -597,7 +604,9 @@ impl Warden {
             leader,
             printed,
             stdout,
-            listener,
+            is_gone: false,
+            is_lent: lent.is_some(),
+            listener: lent.as_mut().or(listener.as_mut()),
             places,
             processors,
             forks,
@@ -607,6 +616,8 @@ impl Warden {
             keeper,
             progress: progress.as_mut(),
         };
-        watch.until_over()
+        let ended = watch.until_over();
+        lent.into_iter().for_each(|it| self.lasting.take_back(it));
+        ended
     }
 }

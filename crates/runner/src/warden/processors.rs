@@ -65,7 +65,7 @@ impl<'a> Processors<'a> {
         }
     }
 
-    fn set(&self) -> CpuSet {
+    pub fn set(&self) -> CpuSet {
         let mut set = CpuSet::new();
         self.own.iter().for_each(|&it| set.set(it));
         set

@@ -162,14 +162,38 @@ pub struct Holding {
     pub first_id: u64,
 }
 
-/// Starts a sibling that makes one held call at once, and one for each byte. Makes system calls only.
+/// Puts the warden itself under the filter. It must never make a call that this holds up.
+pub fn listen_for_good(filter: BpfProgramRef) -> io::Result<Listener> {
+    let ((rung, bell), mut holding) = (io::pipe()?, None);
+    // A child that sends no signal as it ends is left out of the wait for a task's processes.
+    let begun = hold(filter, rung.as_fd(), 0, &mut holding);
+    let listener = holding.map(|it| Listener::new(it, bell));
+    begun.map(|()| listener.expect("it has begun"))
+}
+
+/// Puts this process under the filter, and hears its teller for the first time. Makes system calls only.
+fn hold(
+    filter: BpfProgramRef,
+    rung: BorrowedFd,
+    kinship: c_int,
+    holding: &mut Option<Holding>,
+) -> io::Result<()> {
+    let (calls, teller) = (listen(filter)?, start_teller(rung, kinship)?);
+    let Holding { calls, first_id, .. } = holding.insert(Holding { calls, teller, first_id: 0 });
+    let first = call_arrives(calls.as_fd()).then(|| next_call(calls.as_fd()));
+    *first_id = first.transpose()?.flatten().ok_or(io::ErrorKind::WouldBlock)?.id;
+    end_call(calls.as_fd(), *first_id, None)
+}
+
+/// Starts a process that makes one held call at once, and one for each byte. Makes system calls only.
 ///
 /// It shares the warden's memory, since to copy that costs more than a tiny task.
-fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
+fn start_teller(rung: BorrowedFd, kinship: c_int) -> io::Result<Pid> {
     extern "C" fn tell(rung: *mut c_void) -> c_int {
         // SAFETY: it has descriptors of its own, and uses no owner of those that it closes. Until its
         // first held call the others wait, so these may set `errno`. The later calls never do.
         let bell = unsafe {
+            let _ = thread::set_name(c"corvid-teller");
             libc::syscall(libc::SYS_chdir, c"/".as_ptr(), 0, 0, 0, 0, UNHELD);
             let _ = rustix::stdio::dup2_stdin(BorrowedFd::borrow_raw(rung.addr() as c_int));
             libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0, 0, 0, UNHELD);
@@ -181,7 +205,7 @@ fn start_teller(rung: BorrowedFd) -> io::Result<Pid> {
         0
     }
     static mut STACK: [u128; STACK_BYTES / 16] = [0; _];
-    let flags = libc::CLONE_VM | libc::CLONE_PARENT | libc::SIGCHLD;
+    let flags = libc::CLONE_VM | kinship;
     let rung = ptr::without_provenance_mut(rung.as_raw_fd() as usize);
     // SAFETY: it writes only to that stack, whose last user was reaped with its `Listener`.
     let teller = check(unsafe { libc::clone(tell, (&raw mut STACK).add(1).cast(), flags, rung) })?;
@@ -398,12 +422,7 @@ impl Child<'_> {
     fn exec(&mut self) -> io::Result<Infallible> {
         // The table of descriptors is shared until here, so the warden gets the listener.
         if let Some((filter, rung)) = self.filter {
-            let (calls, teller) = (listen(filter)?, start_teller(rung)?);
-            let Holding { calls, first_id, .. } =
-                self.holding.insert(Holding { calls, teller, first_id: 0 });
-            let first = call_arrives(calls.as_fd()).then(|| next_call(calls.as_fd()));
-            *first_id = first.transpose()?.flatten().ok_or(io::ErrorKind::WouldBlock)?.id;
-            end_call(calls.as_fd(), *first_id, None)?;
+            hold(filter, rung, libc::CLONE_PARENT | libc::SIGCHLD, &mut self.holding)?;
         }
         // Some containers refuse every `unshare`, and this does the same.
         // SAFETY: no descriptor has this number.

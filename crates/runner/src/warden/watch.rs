@@ -49,6 +49,7 @@ const HEAVY_FILE_BYTES: u64 = 16 << 20;
 const OUT_OF_MEMORY: &str =
     "the machine ran out of memory, and the kernel may have killed one of the task's processes";
 const OUT_OF_PROCESSES: &str = "the node's cgroup refused a new process, which may have been the task's; raise its pids.max or TasksMax";
+const HELPER_KILLED: &str = "something killed the warden's helper";
 const FOREIGN: &str = ": the sandbox ends so a program for another processor, such as a 32-bit one \
     on anything but x86-64 and ARM; build it for this one";
 const UNHEARD: &str = "the program forks or opens a file to write, and this node could refuse that \
@@ -66,7 +67,11 @@ pub(super) struct Watch<'a, 'o> {
     pub printed: PipeReader,
     pub stdout: Option<Stdout<'a>>,
     /// Where the task's calls arrive, if they are held up.
-    pub listener: Option<Listener>,
+    pub listener: Option<&'a mut Listener>,
+    /// Whether that is to serve further tries.
+    pub is_lent: bool,
+    /// Whether its first process is known to have ended and left no other.
+    pub is_gone: bool,
     pub places: Places<'a>,
     /// `None` for the synthetic program.
     pub processors: Option<Processors<'a>>,
@@ -97,7 +102,7 @@ impl Watch<'_, '_> {
         if matches!(watched, Ok(()) | Err(Fault::Task(_))) {
             watched = self.check_undisturbed(&[]).and(watched);
         }
-        self.listener.as_mut().map(Listener::dismiss_teller);
+        self.listener.as_deref_mut().filter(|_| !self.is_lent).map(Listener::dismiss_teller);
         let copied = self.outwait_copy();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         match watched {
@@ -206,10 +211,11 @@ impl Watch<'_, '_> {
             if exited {
                 let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
                 let status = waitid(WaitId::Pid(self.leader), peek)?;
-                if !limits.patrol
-                    || status.and_then(|it| it.exit_status()) != Some(0)
-                    || family::has_left_nothing(self.leader)
-                {
+                if !limits.patrol || status.and_then(|it| it.exit_status()) != Some(0) {
+                    return Ok(());
+                }
+                self.is_gone = family::has_left_nothing(self.leader);
+                if self.is_gone {
                     return Ok(());
                 }
                 has_ended = true;
@@ -375,6 +381,10 @@ impl Watch<'_, '_> {
     fn settle_calls(&mut self) -> Result<(), Fault> {
         let Some(listener) = &mut self.listener else { return Ok(()) };
         listener.settle(|it| openings::answer(it, self.stdout.as_mut(), &mut self.places))?;
+        listener.has_heard_all = self.is_gone;
+        if self.is_lent && listener.has_lost_teller() {
+            return Err(Fault::Disturbed(HELPER_KILLED.to_owned()));
+        }
         if !listener.has_missed {
             return Ok(());
         }
@@ -423,7 +433,7 @@ impl Watch<'_, '_> {
             openings::answer(listener, self.stdout.as_mut(), &mut self.places)?;
         }
         if called.contains(PollFlags::HUP) {
-            return Err(Fault::Disturbed("something killed the warden's helper".to_owned()));
+            return Err(Fault::Disturbed(HELPER_KILLED.to_owned()));
         }
         Ok(())
     }
