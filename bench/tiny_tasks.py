@@ -144,7 +144,9 @@ def processor_seconds(pid: int, is_node: bool = True) -> Counter[tuple[str, str]
 
 
 @contextmanager
-def fleet(build: Path, case: Case, user: str | None) -> Iterator[tuple[Planner, list[int]]]:
+def fleet(
+    build: Path, case: Case, user: str | None
+) -> Iterator[tuple[Planner, list[int]]]:
     with tempfile.TemporaryDirectory() as scratch, ExitStack() as stack:
         root = Path(scratch)
         corvid = shutil.copy(build, root / "corvid")
@@ -181,12 +183,23 @@ def closing_planner(home: Path) -> Iterator[Planner]:
     planner.link.close()
 
 
-def many(planner: Planner, pids: list[int], case: Case, options: Any) -> tuple[float, str]:
+def many(
+    planner: Planner, pids: list[int], case: Case, options: Any
+) -> tuple[float, str]:
     count = int(case.tasks * options.share)
     spent = Counter[tuple[str, str]]()
     with ExitStack() as stack:
         if options.profile:
-            record = ["perf", "record", "-q", "-g", "-F", "15000", "-o", options.profile]
+            record = [
+                "perf",
+                "record",
+                "-q",
+                "-g",
+                "-F",
+                "15000",
+                "-o",
+                options.profile,
+            ]
             perf = subprocess.Popen([*record, "-p", ",".join(map(str, below(pids)))])
             stack.callback(stack.enter_context(perf).send_signal, signal.SIGINT)
             time.sleep(1)
@@ -201,7 +214,10 @@ def many(planner: Planner, pids: list[int], case: Case, options: Any) -> tuple[f
         f"{who} {spent[who, 'user'] * scale:.0f}+{spent[who, 'kernel'] * scale:.0f}"
         for who in ("node", "warden", "task")
     )
-    return count / took, f"/s, {spent.total() * scale:.0f} µs each (user+kernel: {parts})"
+    return (
+        count / took,
+        f"/s, {spent.total() * scale:.0f} µs each (user+kernel: {parts})",
+    )
 
 
 def below(pids: list[int]) -> Iterator[int]:
@@ -223,7 +239,9 @@ def few(planner: Planner, case: Case) -> tuple[float, str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("builds", nargs="+", type=Path, metavar="CORVID")
-    parser.add_argument("--cases", nargs="+", choices=[*CASES, "few"], default=[*CASES, "few"])
+    parser.add_argument(
+        "--cases", nargs="+", choices=[*CASES, "few"], default=[*CASES, "few"]
+    )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--share", type=float, default=1, help="of each case's tasks")
     parser.add_argument("--user", help="run the nodes as this user; needs root")
