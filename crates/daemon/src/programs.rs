@@ -23,7 +23,7 @@ use rustix::io::ioctl_fionread;
 use self::turns::{LONGEST_PAUSE, SLOW_HASH, Turns};
 use crate::bundles::lookout::digest_of_all;
 use crate::charter::Charter;
-use crate::vouches::{Signed, Vouches, is_the_systems};
+use crate::vouches::{LastRead, Signed, Vouches, is_the_systems};
 
 /// Paths that lead nowhere, or to the node's own files, such as its log. They are no part of a program.
 const VIEWS: [&str; 6] =
@@ -131,6 +131,7 @@ struct Verified {
 pub struct Guard {
     charter: Arc<Charter>,
     pub vouches: Vouches,
+    last_read: Mutex<LastRead>,
     /// The node's own `readable` folders.
     readable: Vec<PathBuf>,
     devices: Vec<Device>,
@@ -157,6 +158,7 @@ impl Guard {
         Self {
             charter,
             vouches,
+            last_read: Mutex::default(),
             readable,
             devices: Vec::new(),
             absences,
@@ -525,7 +527,7 @@ impl Guard {
     fn vouch_stands(&self, name: &str) -> bool {
         self.charter.fleet.kinds.get(name).is_none_or(|kind| {
             !Signed::of(&self.charter, name).needs_vouch(kind)
-                || self.vouches.stands(kind.name(name))
+                || self.vouches.stands(kind.name(name), &self.last_read)
         })
     }
 

@@ -13,6 +13,7 @@ use std::path::{Component, Path, PathBuf};
 
 use corvid_core::fleet::Kind;
 use corvid_link::write_private;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::whole::{Wholes, is_whole_binary};
@@ -46,6 +47,10 @@ pub struct Vouches {
     #[serde(skip)]
     wholes: Wholes,
 }
+
+/// The bytes of the stored ones, and what those say.
+#[derive(Default)]
+pub(crate) struct LastRead(Option<(Vec<u8>, Vouches)>);
 
 /// The parts of a kind's program whose bytes the authority has signed. Any other is *installed*.
 pub struct Signed {
@@ -221,9 +226,14 @@ impl Vouches {
         signed.taken_as_found(kind).into_iter().find(|it| self.wholes.unknown_hash(it).is_some())
     }
 
-    /// Whether the kind's vouch is still the one that is stored.
-    pub(crate) fn stands(&self, kind: &str) -> bool {
-        let stored = Self::stored_in(&self.file);
+    /// Whether the kind's vouch is still the one that is stored. It parses the file only if its bytes have changed.
+    pub(crate) fn stands(&self, kind: &str, last: &Mutex<LastRead>) -> bool {
+        let Ok(bytes) = fs::read(&self.file) else { return false };
+        let mut last = last.lock();
+        if last.0.as_ref().is_none_or(|it| it.0 != bytes) {
+            last.0 = toml::from_slice(&bytes).ok().map(|stored| (bytes, stored));
+        }
+        let stored = last.0.as_ref().map(|it| &it.1);
         stored.is_some_and(|it| it.of(kind).map(Vouch::word) == self.of(kind).map(Vouch::word))
     }
 
