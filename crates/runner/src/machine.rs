@@ -165,6 +165,6 @@ fn figure(file: &Path, key: &str) -> Option<u64> {
         text.lines().find_map(|it| it.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
     };
     // The page may end within a line.
-    let early = first_page(file).and_then(|page| find(page.rsplit_once('\n')?.0));
+    let early = first_page(file)?.rsplit_once('\n').and_then(|(lines, _)| find(lines));
     early.or_else(|| find(&fs::read_to_string(file).ok()?))
 }

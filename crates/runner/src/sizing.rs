@@ -39,17 +39,33 @@ pub fn processors(cores: u32, kind: &Kind) -> u32 {
     stated.flat_map(|(_, value)| value.parse()).fold(cores, u32::max)
 }
 
-/// A bound on a heap makes the collector keep within the limit, but it can also end a step. So only a runtime
-/// that can tell of that gets one, and only while `is_bounded`.
-pub fn variables(
-    cores: u32,
-    limits: &Limits,
-    work: &str,
-    is_bounded: bool,
-) -> Vec<(&'static str, String)> {
+pub fn variables(cores: u32, limits: &Limits, work: &str) -> Vec<(&'static str, String)> {
     let bytes = limits.memory_bytes;
     let heap_bytes = bytes / 100 * HEAP_PERCENT;
     let mut all = Vec::from(THREADS.map(|key| (key, cores.to_string())));
+    all.extend(options(cores, limits, true));
+    all.extend([
+        // In megabytes, and the part of the memory that GDAL takes by itself.
+        ("GDAL_CACHEMAX", ((bytes / 20) >> 20).clamp(1, 99_999).to_string()),
+        ("GOMEMLIMIT", heap_bytes.to_string()),
+        ("JULIA_HEAP_SIZE_HINT", heap_bytes.to_string()),
+        ("MAGICK_MEMORY_LIMIT", heap_bytes.to_string()),
+    ]);
+    // It copies its arrays to `/dev/shm` if that seems to have room, which it always does. There they
+    // would count against a small memory limit for good.
+    all.extend((bytes <= JOBLIB_BYTES).then(|| ("JOBLIB_TEMP_FOLDER", work.to_owned())));
+    all
+}
+
+/// A bound on a heap makes the collector keep within the limit, but it can also end a step. So only a runtime
+/// that can tell of that gets one, and only while `is_bounded`.
+pub fn options(
+    cores: u32,
+    limits: &Limits,
+    is_bounded: bool,
+) -> impl Iterator<Item = (&'static str, String)> {
+    let bytes = limits.memory_bytes;
+    let heap_bytes = bytes / 100 * HEAP_PERCENT;
     let (far, sign) =
         (bytes.saturating_add(OUT_OF_REACH_BYTES) >> 20, format!("{ANCHOR}/{HEAP_SIGN}"));
     let java = format!(
@@ -67,16 +83,5 @@ pub fn variables(
         ],
         false => [format!("{java} -Xmx{far}m"), format!("--max-old-space-size={far} {node}")],
     };
-    all.extend(OPTIONS.into_iter().zip(options));
-    all.extend([
-        // In megabytes, and the part of the memory that GDAL takes by itself.
-        ("GDAL_CACHEMAX", ((bytes / 20) >> 20).clamp(1, 99_999).to_string()),
-        ("GOMEMLIMIT", heap_bytes.to_string()),
-        ("JULIA_HEAP_SIZE_HINT", heap_bytes.to_string()),
-        ("MAGICK_MEMORY_LIMIT", heap_bytes.to_string()),
-    ]);
-    // It copies its arrays to `/dev/shm` if that seems to have room, which it always does. There they
-    // would count against a small memory limit for good.
-    all.extend((bytes <= JOBLIB_BYTES).then(|| ("JOBLIB_TEMP_FOLDER", work.to_owned())));
-    all
+    OPTIONS.into_iter().zip(options)
 }

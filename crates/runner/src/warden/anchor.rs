@@ -1,7 +1,7 @@
 //! Gives a run's folder one absolute path, which is the same on every node and in every slot.
 //!
 //! A mount could do that only where the node may make namespaces. So each process of a task inherits a
-//! descriptor of the folder, and [`ANCHOR`] leads through that. Runtimes close what they do not know
+//! descriptor of the folder, and [`names::ANCHOR`] leads through that. Runtimes close what they do not know
 //! before they start a child, so a filter keeps this one open. The warden is under that filter too,
 //! since the kernel takes longer to install one than to run a tiny task.
 
@@ -19,7 +19,7 @@ use seccompiler::SeccompCmpOp::{Eq, Ge, Le, Ne};
 use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompFilter, sock_filter};
 
 use super::{calls, folder, sys};
-use crate::names::{self, ANCHOR, BUNDLE, DESCRIPTOR};
+use crate::names::{self, BUNDLE, DESCRIPTOR};
 use crate::protocol::Order;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -42,7 +42,7 @@ pub fn open(order: &Order) -> io::Result<()> {
     sys::set_anchor(run.as_fd()).map_err(|_| {
         io::Error::other(format!("tasks need descriptor {DESCRIPTOR}; raise `ulimit -n` to 1024"))
     })?;
-    let link = Path::new(ANCHOR).join(BUNDLE);
+    let link = Path::new("..").join(BUNDLE);
     fs::remove_file(&link).or_else(folder::ignore_missing)?;
     order.bundle.iter().flat_map(|it| it.folder.parent()).try_for_each(|it| symlink(it, &link))
 }

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::CStr;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
@@ -36,9 +36,18 @@ thread_local! {
 
 /// The warden has every right that its tasks have. So what it is refused is no task's doing, and stays.
 pub fn reset(path: &Path, mode: u32) -> io::Result<()> {
-    let (now, found) = (UNIX_EPOCH.elapsed().unwrap_or_default(), fs::metadata(path)?);
+    let found = fs::metadata(path)?;
+    reset_as_found(path, &found, mode, [found.atime(), found.mtime()] != [found.ctime(); 2])
+}
+
+/// For a folder that is given its times before each try.
+pub fn reset_but_for_times(path: &Path, mode: u32) -> io::Result<()> {
+    reset_as_found(path, &fs::metadata(path)?, mode, false)
+}
+
+fn reset_as_found(path: &Path, found: &Metadata, mode: u32, has_own_times: bool) -> io::Result<()> {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
     let changed = Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
-    let has_own_times = [found.atime(), found.mtime()] != [found.ctime(); 2];
     if found.is_dir()
         && !has_own_times
         && found.ctime_nsec() != 0

@@ -107,7 +107,9 @@ impl Folder {
         attributes::reset(&self.root, ROOT_MODE)?;
         reset(&self.run())?;
         reset(&self.work())?;
-        [OUT, INPUTS, DATA, MADE].map(Path::new).into_iter().try_for_each(reset)
+        let dated = [INPUTS, DATA].map(Path::new);
+        dated.into_iter().try_for_each(|it| attributes::reset_but_for_times(it, MODE))?;
+        [OUT, MADE].map(Path::new).into_iter().try_for_each(reset)
     }
 
     /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.

@@ -5,7 +5,6 @@
 use std::path::Path;
 
 use super::log::Log;
-use crate::names::ANCHOR;
 use crate::sizing::HEAP_SIGN;
 
 pub const FULL: &str = "a step of Node.js ran out of heap; give the kind more `memory`, and leave it \
@@ -16,7 +15,7 @@ const COMPLAINTS: [&str; 2] =
 
 /// While the node's bounds are out of reach, a step that leaves the sign has met one of its own, as by hand.
 pub fn one_was_full(log: &Log, is_bounded: bool) -> bool {
-    if Path::new(ANCHOR).join(HEAP_SIGN).exists() {
+    if Path::new("..").join(HEAP_SIGN).exists() {
         return is_bounded;
     }
     let log = log.to_string();

@@ -19,7 +19,7 @@ use rustix::mount::{MountFlags, mount_bind};
 use walkdir::WalkDir;
 
 use super::sorting::{self, lists_newest_first, name_in_order};
-use super::unpacking::{RUNNER_FOLDER, path_of, unpack};
+use super::unpacking::{RUNNER_FOLDER, path_of, unpack, write_in_order};
 use super::{Fault, attributes, folder, namespaces};
 use crate::Doubt;
 use crate::protocol::{DATA, INPUT_TIME, INPUTS, InputFile, MEMORY_INPUT_BYTES};
@@ -33,6 +33,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 const NAMES_SHARE: u64 = 16;
 /// Past the kernel's 100,000 mounts, files of any size would be copied.
 const MOST_NAMES: u64 = 1 << 16;
+/// Files of up to this size in all are read before any is written, so that they need no draft.
+const BRIEF_BYTES: u64 = 256 << 10;
 /// Where inputs are unpacked, before they get their names.
 const SMALL_DRAFT: &str = ".d";
 const LARGE_DRAFT: &str = "../../large/draft";
@@ -96,6 +98,14 @@ impl Inputs {
         let (has_mounts, has_kept) =
             (self.newest_first.is_some(), inputs.iter().any(|it| it.kept.is_some()));
         self.has_large = has_mounts && own_bytes > MEMORY_INPUT_BYTES;
+        if has_mounts && own_bytes <= BRIEF_BYTES && inputs.iter().all(InputFile::is_plain) {
+            self.bytes_in_memory = inputs.iter().map(InputFile::bytes).sum();
+            let mut made = write_in_order(inputs, bytes, folder, self.newest_first == Some(true))?;
+            link_all(inputs, Path::new(INPUTS), self.newest_first == Some(true))?;
+            let links = inputs.iter().filter(|it| it.path.is_some());
+            made.extend(links.map(|it| Path::new(INPUTS).join(&it.name)));
+            return Ok(self.finish(made)?);
+        }
         let draft = match self.has_large {
             true => LARGE_DRAFT.into(),
             false if has_kept || has_mounts && !inputs.is_empty() => folder.join(SMALL_DRAFT),
@@ -144,13 +154,24 @@ impl Inputs {
             }
         }
         link_all(inputs, Path::new(INPUTS), self.newest_first == Some(true))?;
-        self.bare_bytes = self.used_bytes()?;
-        self.laid_out = self.entries().collect();
-        for (path, then) in &mut self.laid_out {
-            date(path)?;
-            *then = stamp(&path.symlink_metadata()?);
+        Ok(self.finish(self.entries().map(|it| it.0).collect())?)
+    }
+
+    /// Dates all that the folders hold, and notes how it then is.
+    fn finish(&mut self, entries: Vec<PathBuf>) -> io::Result<()> {
+        self.bare_bytes = if entries.is_empty() { 0 } else { self.used_bytes()? };
+        for path in entries {
+            date(&path)?;
+            let then = stamp(&path.symlink_metadata()?);
+            self.laid_out.insert(path, then);
         }
-        Ok(FOLDERS.map(Path::new).into_iter().try_for_each(date)?)
+        // One that stays as it is need not be reset after the try.
+        let is_dated = |it: fs::Metadata| {
+            [it.atime(), it.atime_nsec(), it.mtime(), it.mtime_nsec()]
+                == [INPUT_TIME, 0, INPUT_TIME, 0]
+        };
+        let folders = FOLDERS.map(Path::new).into_iter();
+        folders.filter(|it| !it.metadata().is_ok_and(is_dated)).try_for_each(date)
     }
 
     fn show_from_disk(

@@ -90,7 +90,7 @@ const REOPENED: &str = "the program opens its standard output again, as by /dev/
 const UNWATCHED: &str = "this user has no inotify instance or watch left";
 /// Programs read their settings as they start.
 const INQUIRY_TIME: Duration = Duration::from_secs(5);
-const INPUT_BUFFER_BYTES: usize = 64 << 10;
+const INPUT_BUFFER_BYTES: u64 = 64 << 10;
 /// After so many tries in a row, another node may fare better.
 const MOST_DISTURBED: u32 = 5;
 
@@ -251,8 +251,8 @@ impl Warden {
 
     fn receive_inputs(&mut self, order: &mut Order) -> io::Result<Result<(), Fault>> {
         let sent_bytes = order.inputs.iter().filter(|it| it.is_sent()).map(|it| it.size).sum();
-        let mut bytes =
-            io::BufReader::with_capacity(INPUT_BUFFER_BYTES, (&self.node).take(sent_bytes));
+        let capacity = INPUT_BUFFER_BYTES.min(sent_bytes) as usize;
+        let mut bytes = io::BufReader::with_capacity(capacity, (&self.node).take(sent_bytes));
         let laid_out =
             self.inputs.lay_out(&mut order.inputs, &mut bytes, order.limits.memory_bytes);
         io::copy(&mut bytes, &mut io::sink())?;
@@ -539,13 +539,10 @@ impl Warden {
 
         // An opening keeps the flags and locks that a task puts on it.
         let null = File::open("/dev/null")?;
+        let unbounded = lessons.habits.fills_heap.then(|| order.unbounded_environment());
         let tripwire;
         let mut launch = Launch {
-            environment: if lessons.habits.fills_heap {
-                &order.unbounded_environment
-            } else {
-                &order.environment
-            },
+            environment: unbounded.as_ref().unwrap_or(&order.environment),
             stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),

@@ -1,6 +1,6 @@
 //! Makes files of the bytes that the node sends.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::symlink;
@@ -63,6 +63,37 @@ pub fn unpack(
         }
     }
     Ok(summed)
+}
+
+/// Makes plain inputs under their names, so that each folder lists them sorted. Gives all that it has made.
+pub fn write_in_order(
+    inputs: &[InputFile],
+    bytes: &mut impl Read,
+    folder: &Path,
+    newest_first: bool,
+) -> io::Result<Vec<PathBuf>> {
+    // Paths sort by their parts. A folder has no bytes.
+    let mut all = BTreeMap::new();
+    for input in inputs {
+        let (place, mut content) = (Path::new(input.place()), vec![0; input.size as usize]);
+        bytes.read_exact(&mut content)?;
+        all.entry(place).or_insert(Some(content));
+        all.extend(place.ancestors().skip(1).filter(|it| *it != "").map(|it| (it, None)));
+    }
+    let mut all = Vec::from_iter(all);
+    if newest_first {
+        all.reverse();
+    }
+    all.sort_by_cached_key(|(place, _)| place.components().count());
+    let make = |(place, content): (&Path, Option<Vec<u8>>)| {
+        let path = folder.join(place);
+        match content {
+            Some(content) => File::create_new(&path)?.write_all(&content)?,
+            None => fs::create_dir(&path)?,
+        }
+        Ok(path)
+    };
+    all.into_iter().map(make).collect()
 }
 
 pub fn path_of(kept: &Kept) -> PathBuf {
