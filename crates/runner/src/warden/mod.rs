@@ -614,7 +614,9 @@ impl Warden {
             progress: progress.as_mut(),
         };
         let ended = watch.until_over();
-        lent.into_iter().for_each(|it| self.lasting.take_back(it));
+        if let Some(listener) = lent {
+            self.lasting.take_back(listener);
+        }
         ended
     }
 }
