@@ -213,15 +213,11 @@ impl<'a> Evidence<'a> {
     /// Whether the node contradicts several that are unlike it, and bears out its likes. Only checks
     /// of those that a contradiction has followed count, since a fault of its own may have passed.
     fn sorts_by_processor(&self, kind: &str, node: NodeId) -> bool {
-        self.seems_to_sort(kind, node, Tally::before_contradiction)
-    }
-
-    fn seems_to_sort(&self, kind: &str, node: NodeId, controls: fn(Tally) -> u32) -> bool {
         let own = self.sound_pairs(kind).filter(|it| it.checker == node && it.maker != node);
         let (likes, others): (Vec<_>, Vec<_>) = own.partition(|it| self.are_alike(node, it.maker));
         let clean = likes.iter().map(|it| it.tally).filter(|it| it.differed() == 0);
         likes.iter().all(|it| it.tally.contradicted == 0)
-            && clean.map(controls).sum::<u32>() >= CONTROLS
+            && clean.map(Tally::before_contradiction).sum::<u32>() >= CONTROLS
             && others.iter().filter(|it| it.tally.contradicted > 0).count() > 1
     }
 
@@ -486,11 +482,7 @@ impl<'a> Evidence<'a> {
                 }
                 let pair = fresh(side, from);
                 let tally = pair.map_or_else(Tally::default, |it| it.tally);
-                let may_have_passed = || {
-                    self.seems_to_sort(kind, me, Tally::count) && !self.sorts_by_processor(kind, me)
-                };
                 if tally.differed() < ENOUGH && (tally.is_open() || tally.count() < SECOND_OPINION)
-                    || tally.is_open() && may_have_passed()
                 {
                     want(Makers::Only(side), from);
                 }
