@@ -302,7 +302,11 @@ pub fn outdated(node: &Inspector, task: TaskId, cause: Outdated) -> model::Outda
         (false, true) => ("built on", "; it stays so, since a planner named a version".into()),
         (false, false) => ("built on", format!("; revise the plan of {reader} with its file")),
     };
-    let text = format!("is {relation} {input}, which a revision has replaced{advice}");
+    let fate = match node.taint().validity(cause.input).replaced {
+        true => "a revision has replaced",
+        false => "the corrected repeat no longer reads, because of a redo",
+    };
+    let text = format!("is {relation} {input}, which {fate}{advice}");
     model::Outdated { input, named: cause.is_named, text }
 }
 

@@ -36,6 +36,7 @@ pub enum PlanKey {
     Edition(Edition),
     Revision(Revision),
     /// The inputs of a revision whose tag its planner wrote, though it has added that tag to others.
+    /// Likewise a redo's result that the planner wrote, though the corrected repeat reads it for another.
     /// Each is a task and a position, and they are sorted.
     Named(Vec<[u32; 2]>),
     /// The same for the inputs of a redo whose tag no planner wrote. An edition takes both from its plan.

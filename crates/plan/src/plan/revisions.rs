@@ -89,7 +89,8 @@ impl From<Fork> for PlanError {
 /// Why a task that no revision has replaced is out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outdated {
-    /// A replaced task on which it is built, at any depth, or of which it is an edition.
+    /// A replaced task on which it is built, at any depth, or of which it is an edition. For a corrected
+    /// repeat it may be one that the repeat no longer reads, because of a redo.
     pub input: TaskId,
     /// A task that reads that, in the plan whose revision would bring it up to date.
     pub reader: TaskId,

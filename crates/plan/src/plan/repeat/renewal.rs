@@ -85,6 +85,28 @@ impl Plan {
         Self::new(def, fleet)
     }
 
+    /// The plain names that this repeat reads, and for which that other round of it has others.
+    pub fn inputs_dropped_by(&self, later: &Self) -> BTreeSet<String> {
+        let [own, new] = [self, later]
+            .map(|it| it.def.renewal().map(Renewal::untagged).unwrap_or_default().substitutes);
+        let changed = own.keys().chain(new.keys()).filter(|it| own.get(*it) != new.get(*it));
+        changed.map(|written| own.get(written).unwrap_or(written).clone()).collect()
+    }
+
+    /// The tasks of this revision's file that read the plain name or its latest version, but for those
+    /// whose planner [asked for just that](PlanKey::Named).
+    pub fn corrected_readers(&self, plain: &str) -> Vec<u32> {
+        let Some(revision) = self.def.revision() else { return Vec::new() };
+        let mut readers = Vec::new();
+        for tag in revision.input_tags.iter().map(String::as_str).chain([""]) {
+            self.consumers(&[plain, tag].concat(), |tasks, position| {
+                let own = tasks.filter(|&task| task < revision.own);
+                readers.extend(own.filter(|&task| self.is_named(task, position) != Some(true)));
+            });
+        }
+        readers
+    }
+
     /// Whether its file names this as an input, and it does not make that itself.
     pub fn is_written_input(&self, name: &str) -> bool {
         let mut is_input = false;

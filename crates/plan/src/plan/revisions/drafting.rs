@@ -35,6 +35,8 @@ pub struct Revised {
 
 struct Drafting<'p> {
     file: &'p Plan,
+    /// The same without the substitutes of the repeat that it corrects, if that has any.
+    unrenewed: Option<&'p Plan>,
     fleet: &'p Fleet,
     /// In mission time.
     now: Millis,
@@ -103,6 +105,7 @@ impl Plan {
         let renewed = renewal.map(|it| self.renewed(it.untagged(), fleet)).transpose()?;
         let mut drafting = Drafting {
             file: renewed.as_ref().unwrap_or(self),
+            unrenewed: renewed.is_some().then_some(self),
             fleet,
             now,
             relatives: relatives.iter().map(|it| (it.id, it)).collect(),
@@ -340,13 +343,19 @@ impl<'p> Drafting<'p> {
         Ok((draft, input_tags))
     }
 
-    /// The inputs that have one of these tags in the file itself.
+    /// The inputs that have one of these tags in the file itself, or that it names though they are substitutes.
     fn named_among(&self, tags: &BTreeSet<String>) -> Option<PlanKey> {
         let mut named = Vec::new();
-        for (index, &task) in (0..).zip(&self.own).take_while(|_| !tags.is_empty()) {
+        let may_have_any = !tags.is_empty() || self.unrenewed.is_some();
+        for (index, &task) in (0..).zip(&self.own).take_while(|_| may_have_any) {
             for (position, input) in (0..).zip(self.file.inputs(task)) {
-                if tags.iter().any(|tag| input.ends_with(tag))
-                    && self.versions.all(&input).is_empty()
+                // One that gets a tag must go on following revisions.
+                let names_substitute = self.file.written_as(&input).any(|it| it != input)
+                    && self.unrenewed.is_some_and(|it| it.input(task, position) == input)
+                    && self.versions.current(&input).is_ok_and(|it| it == input);
+                if names_substitute
+                    || tags.iter().any(|tag| input.ends_with(tag))
+                        && self.versions.all(&input).is_empty()
                 {
                     named.push([index, position]);
                 }

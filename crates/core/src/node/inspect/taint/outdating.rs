@@ -1,5 +1,6 @@
 //! Which tasks revisions have replaced, and which are built on those. A revision takes along only the
 //! readers that its node knew of, that follow the name, and that were neither cancelled nor withdrawn.
+//! Nor does the correction of a repeat follow when that is made again to read a redo.
 //!
 //! That depends on the plans alone, and on which are outvoted. So when that changes, only they and those downstream are traced again.
 
@@ -46,6 +47,8 @@ pub(super) struct NewPlans {
     /// All of these, and those that tell how their inputs stand.
     plans: BTreeMap<PlanId, Arc<Plan>>,
     rivals: BTreeSet<(PlanId, PlanId)>,
+    /// Touched revisions of repeats, each with an input that its repeat has since given up, and the maker of that.
+    dropped_inputs: Vec<(PlanId, String, TaskId)>,
     outvoted: BTreeSet<PlanId>,
     turns: usize,
 }
@@ -112,11 +115,22 @@ impl Inspector<'_> {
         Some(NewPlans {
             plans: needed.filter_map(|&id| Some((id, self.plan(id)?.clone()))).collect(),
             rivals: self.rivals_of(touched.iter().chain(&around).copied()),
+            dropped_inputs: touched.iter().flat_map(|&id| self.dropped_inputs(id)).collect(),
             new,
             touched,
             outvoted,
             turns,
         })
+    }
+
+    fn dropped_inputs(&self, id: PlanId) -> impl Iterator<Item = (PlanId, String, TaskId)> {
+        let plans = &self.node.plans;
+        let rounds = self.plan(id).and_then(|it| it.def().revision()).and_then(|it| {
+            let (old, new) = (self.plan(it.of)?, self.plan(plans.outvoted_by(it.of)?)?);
+            (old.def().round() < new.def().round()).then_some((old, new))
+        });
+        let names = rounds.into_iter().flat_map(|(old, new)| old.inputs_dropped_by(new));
+        names.filter_map(move |name| plans.producer_of(&name).map(|maker| (id, name, maker)))
     }
 
     /// The plans that the new ones touch, and those around them that have to be looked at too.
@@ -135,6 +149,8 @@ impl Inspector<'_> {
         let has_news = |&id: &PlanId| {
             let plan = self.plan(id);
             matters(&id)
+                || plan.is_some_and(|it| it.def().round() > 0)
+                    && !plans.revisions_beside(id).is_empty()
                 || plan
                     .is_some_and(|it| it.def().revision().is_some() || !sources(id, it).is_empty())
         };
@@ -218,6 +234,13 @@ impl NewPlans {
             readers.insert(plan.inputs_outline(), id);
             if plan.def().edition().is_some() {
                 editions.insert(plan.outputs_outline(), id);
+            }
+        }
+        for (id, name, input) in &self.dropped_inputs {
+            let readers = self.plans[id].corrected_readers(name).into_iter();
+            let readers = readers.map(|index| TaskId { plan: *id, index });
+            for reader in readers.filter(|it| !replaced.contains(it)) {
+                outdated.insert(alone(reader), Outdated { input: *input, reader, is_named: false });
             }
         }
         // Each run has its cause, unless it is replaced itself. Those that only a named version

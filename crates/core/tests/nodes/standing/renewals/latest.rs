@@ -245,9 +245,20 @@ fn a_release_leaves_the_redo_that_only_a_repeat_yet_to_be_made_will_read() {
 
 /// Gives what the corrected task reads.
 fn correct_second_repeat(bench: &mut Bench) -> String {
+    correct_second_repeat_with(bench, "map/{sol}", "table")
+}
+
+/// The file has a block of that name and input, beside the usual one if that is another.
+fn correct_second_repeat_with(bench: &mut Bench, name: &str, input: &str) -> String {
     let repeat = Repeat { variable: "sol".into(), period: SOL, ..Repeat::default() };
-    let map = BlockDef { args: vec!["special".into()], ..block("map/{sol}", 1, &["table"], false) };
-    let file = Draft::from_iter([map]).into_standing("daily".into(), vec![], repeat, &bench.fleet);
+    let map = BlockDef { args: vec!["special".into()], ..block(name, 1, &[input], false) };
+    let usual = (name != "map/{sol}").then(|| block("map/{sol}", 1, &["table"], false));
+    let file = Draft::from_iter(usual.into_iter().chain([map])).into_standing(
+        "daily".into(),
+        vec![],
+        repeat,
+        &bench.fleet,
+    );
     let plan = maker(bench, "map/2/1").unwrap().plan;
     bench.hosts[0].node.revise(bench.now, plan, file.unwrap().into_def()).unwrap();
     input_of_second_repeat(bench)
@@ -264,6 +275,51 @@ fn a_corrected_repeat_takes_up_a_redo_when_it_is_revised_again() {
     story.redo("table", "fix");
     assert!(story.warnings.concat().contains("of daily-2 still"), "{:?}", story.warnings);
     assert_eq!(correct_second_repeat(&mut story.bench), "fix/table");
+}
+
+#[test]
+fn a_correction_is_outdated_while_it_reads_what_its_repeat_no_longer_does() {
+    for (block, name) in [("map/{sol}", "map/2/1"), ("added/{sol}", "added/2/1")] {
+        let (mut story, mut taint) = (Story::with_repeats(), Arc::<Taint>::default());
+        // As a node finds it that has traced all along, and one that begins afresh.
+        let mut cause = |story: &Story| {
+            let (node, task) = (story.bench.hosts[3].node.inspect(0), story.task(3, name));
+            if let Some(untraced) = node.outdates(&taint) {
+                taint = Arc::new(untraced.trace());
+            }
+            assert_eq!(taint.validity(task), node.taint().validity(task));
+            let input = taint.validity(task).outdated?.input;
+            Some(node.plan(input.plan)?.name(input.index))
+        };
+        let correct = |story: &mut Story, input| {
+            correct_second_repeat_with(&mut story.bench, block, input);
+            pass(&mut story.bench, 1);
+        };
+        correct(&mut story, "table");
+        assert_eq!(cause(&story), None);
+        story.redo("table", "fix");
+        assert_eq!(cause(&story).as_deref(), Some("table"), "{name} passes for the latest");
+        story.withdraw("fix/table");
+        assert_eq!(cause(&story), None);
+        story.redo("table", "second");
+        correct(&mut story, "table");
+        assert_eq!(cause(&story), None);
+        story.redo("table", "third");
+        assert_eq!(cause(&story).as_deref(), Some("second/table"));
+        correct(&mut story, "table");
+        assert_eq!(cause(&story), None);
+    }
+}
+
+#[test]
+fn it_is_not_if_it_names_the_redo_that_it_reads() {
+    let mut story = Story::with_repeats();
+    story.redo("table", "fix");
+    correct_second_repeat_with(&mut story.bench, "map/{sol}", "fix/table");
+    story.redo("table", "second");
+    assert_eq!(input(&story.bench, "map/3/1"), "second/table");
+    let node = story.bench.hosts[0].node.inspect(0);
+    assert_eq!(node.taint().validity(story.task(0, "map/2/1")).outdated, None);
 }
 
 #[test]
