@@ -18,6 +18,6 @@ The wait also ends when the maker is retired, or unheard of for the `silence`. M
 
 **Cost.** If the maker has died, such a task reads `failed` up to a `silence` later.
 
-**What is left.** Witnesses that hear of the failures before they hear of the result still give up, since nothing tells them of it. By reading, so do those that no longer find the task's version or a host for it. `retry` then accepts the result.
+**What is left.** Witnesses that hear of the failures before they hear of the result still give up, since nothing tells them of it. By reading, so do those that no longer find the task's version or a host for it. Both take a `retry`.
 
 **Tests.** [The script](../../tests/bugs/known-task-fails-beside-sound-result/README), and `a_result_on_its_way_outweighs_the_failures_of_a_later_claim`, which failed before. The two tests after it end the wait in each way.

@@ -13,6 +13,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
 - **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit, or two stuck rovers with one accuser, gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
 - **A sure node that wavers is never blamed** if all others with its processor are unsure, since [it then has no controls](../decisions/checks.md#limits). That is by reading.
+- **A task can still [fail beside its unsaved result](known-task-fails-beside-sound-result.md)** if it was claimed, and then its version or its last host goes. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 - **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [a file that a script names](vouch-misses-path-inside-word.md), [a spoilt checkpoint](checkpoint-keeps-rot.md),

@@ -13,3 +13,7 @@ A path that is both relative and free of dots needs an entry in the working fold
 **Tests.** This bug's script is expected to fail, and that of `./` must pass.
 
 **What was tried for that issue.** Only by argument. With namespaces, `$PWD/$1` could lead somewhere without an entry in `.` only if `$PWD` named another folder than `.`, and then `$PWD/file` and `./file` would differ. To refuse a result instead, the node would have to see a failed lookup. tmpfs keeps no trace of one, and a tracepoint at the end of every call would slow the whole machine.
+
+**A third form, argued and not built.** The path could be relative and free of dots, through the link that joining programs get, with `../` again in a second try if the first has listed the folder. That serves both the cut and `./`.
+For all programs, it runs each `python3 -m` twice, and those keep the bug. Only for scripts that have the words of a cut, it misses compiled programs, and also catches the right `${name%%.*}` of a base name.
+Either way, a right program that prints its path, as `wc` does, gets other bytes than under 0.7.0. It would also differ between nodes, since one without times of access always falls back.
