@@ -28,7 +28,7 @@ def all_cases() -> dict[str, Case]:
 def profile(rig: Rig, stem: Path, label: str, stack: ExitStack) -> None:
     pids = ",".join(str(it.pid) for it in rig.processes.values())
     file = f"{stem}-{label.replace(' ', '-')}.perf"
-    command = ["perf", "record", "-q", "-F", "199", "--call-graph", "dwarf,16384"]
+    command = ["perf", "record", "-q", "-F", "49", "--call-graph", "dwarf,16384"]
     if pids:
         perf = subprocess.Popen([*command, "-p", pids, "-o", file])
         stack.enter_context(perf)

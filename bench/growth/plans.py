@@ -2,8 +2,9 @@
 
 import json
 import random
+import time
 
-from .rig import Case, Rig, check, until
+from .rig import PATIENCE_S, Case, Rig, check
 
 HOME, OTHER, ROVER = "lander-1", "lander-2", "rover-1"
 
@@ -26,23 +27,25 @@ def submit(rig: Rig, *blocks: object, name: str = "p") -> None:
     rig.call(HOME, "POST", "plans", text(*blocks, name=name), file="p.json")
 
 
-def reach(rig: Rig, plan: str = "p", every_s: float = 0.5, **counts: int) -> None:
-    """Waits until every node has just these counts."""
-
-    def has_them(node: str) -> bool:
-        status, body = rig.send(node, "GET", "status", plan=plan, stale="true")
-        found = json.loads(body)["answer"]["counts"] if status == 200 else {}
-        return {state: count for state, count in found.items() if count} == counts
-
+def reach(rig: Rig, **counts: int) -> None:
+    """Waits until every node has just these counts. It asks ever less often, since that costs too."""
+    began = time.monotonic()
     for node in rig.processes:
-        until(lambda: has_them(node), every_s)  # noqa: B023
+        while True:
+            status, body = rig.send(node, "GET", "status", plan="p", stale="true")
+            found = json.loads(body)["answer"]["counts"] if status == 200 else {}
+            if {state: count for state, count in found.items() if count} == counts:
+                break
+            waited = time.monotonic() - began
+            check(waited < PATIENCE_S, found)
+            time.sleep(max(0.2, waited / 10))
 
 
 def chain(rig: Rig, depth: int) -> None:
-    """One chain, run to its end."""
+    """One chain, run to its end. Each step has its first input, and so is short of the other."""
     begin(rig)
-    rig.put(ROVER, ["step/0"])
-    rows = (f"step/{i + 1},k,step/{i},1ms,20 B,20h,{ROVER}\n" for i in range(depth))
+    rig.put(ROVER, ["map", "s/0"])
+    rows = (f"s/{i + 1},k,map s/{i},1ms,20 B,20h,{ROVER}\n" for i in range(depth))
     plan = "name,kind,inputs,runtime,output_size,deadline,near\n" + "".join(rows)
     with rig.timed("run"):
         rig.call(HOME, "POST", "plans", plan.encode(), file="p.csv")
@@ -76,20 +79,42 @@ def template(rig: Rig, count: int) -> None:
         reach(rig, accepted=count)
 
 
+def give_orders(rig: Rig, tasks: int, count: int) -> None:
+    """Each is for one task. Every other one cancels it."""
+    for turn, task in enumerate(
+        random.Random(count).sample(range(1, tasks + 1), count)
+    ):
+        action = {"priority": turn % 10} if turn % 2 else "cancel"
+        order = {"tasks": {"names": [f"t/{task}"]}, "action": action}
+        check(rig.call(HOME, "POST", "orders", order, plan="p")["tasks"] == 1, order)
+
+
 def orders(rig: Rig, count: int) -> None:
-    """Single orders, each for one of ten times as many waiting tasks."""
+    """Single orders for a fifth of the waiting tasks, which lend their urgency to as many others."""
     begin(rig)
-    tasks = 10 * count
-    submit(rig, block("t/{i}", "raw/{i}", each={"i": f"1..{tasks}"}, near=ROVER))
-    reach(rig, waiting=tasks)
-    chosen = random.Random(count).sample(range(1, tasks + 1), count)
+    tasks = 5 * count
+    each = {"i": f"1..{tasks}"}
+    first = block("a/{i}", "raw/{i}", each=each, near=ROVER)
+    submit(rig, first, block("t/{i}", "a/{i}", each=each, near=ROVER))
+    reach(rig, waiting=2 * tasks)
     with rig.timed("give"):
-        for turn, task in enumerate(chosen):
-            action = {"priority": turn % 10} if turn % 2 else "cancel"
-            order = {"tasks": {"names": [f"t/{task}"]}, "action": action}
-            rig.call(HOME, "POST", "orders", order, plan="p")
+        give_orders(rig, tasks, count)
         cancelled = (count + 1) // 2
-        reach(rig, waiting=tasks - cancelled, cancelled=cancelled)
+        reach(rig, waiting=2 * tasks - cancelled, cancelled=cancelled)
+
+
+def revised_orders(rig: Rig, count: int) -> None:
+    """Single orders for a revised plan of 500 times as many tasks."""
+    begin(rig)
+    tasks = 500 * count
+    many = block("t/{i}", "raw/{i}", each={"i": f"1..{tasks}"}, near=ROVER)
+    submit(rig, many, block("tuned", "raw/0", args=["0"]))
+    file = text(many, block("tuned", "raw/0", args=["1"]))
+    rig.call(HOME, "POST", "revisions", file, plan="p", file="p.json")
+    with rig.timed("give"):
+        give_orders(rig, tasks, count)
+        cancelled = (count + 1) // 2
+        reach(rig, waiting=tasks - cancelled, cancelled=cancelled + 1)
 
 
 def revisions(rig: Rig, count: int) -> None:
@@ -133,6 +158,27 @@ def seals(rig: Rig, count: int) -> None:
     check(len(made["inputs"]) == 20 * count, len(made["inputs"]))
 
 
+def sealed_rows(rig: Rig, count: int) -> None:
+    """Seals that each leave out the inputs of 100 CSV rows."""
+    begin(rig)
+    lines = (
+        f"r/{i},k,raw/{i // 100}/{i},40s,20 B,20h,{ROVER}\n"
+        for i in range(100 * count + 1)
+    )
+    plan = "name,kind,inputs,runtime,output_size,deadline,near\n" + "".join(lines)
+    rig.call(HOME, "POST", "plans", plan.encode(), file="p.csv")
+    reach(rig, waiting=100 * count + 1)
+    with rig.timed("seal"):
+        for folder in range(count):
+            rig.call(
+                ROVER,
+                "POST",
+                "seals",
+                {"prefix": f"raw/{folder}/", "empty": True, "count": 0},
+            )
+        reach(rig, waiting=1, skipped=100 * count)
+
+
 def shared(rig: Rig, count: int) -> None:
     """One seal that leaves out 95 of the 100 inputs which all gathers share."""
     begin(rig)
@@ -159,7 +205,9 @@ CASES = {
     "rows": Case(rows, 20_000),
     "template": Case(template, 20_000),
     "orders": Case(orders, 2_000),
+    "revised-orders": Case(revised_orders, 40),
     "revisions": Case(revisions, 30),
     "seals": Case(seals, 500),
+    "sealed-rows": Case(sealed_rows, 200),
     "shared": Case(shared, 20_000),
 }
