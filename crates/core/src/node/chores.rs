@@ -56,11 +56,13 @@ impl Node {
     }
 
     /// Short tasks quicken the chores, but where contacts are rare their results pile up unaccepted,
-    /// and each round would go through them all again. A well-connected node keeps its pace, since it
+    /// and each round would go through them all again. A well-connected node rests far less, since it
     /// must notice a lost worker in moments.
     fn rest_from_runs(&mut self) {
         let (now, mut runs, mut slowest) = (self.cx.mission_time(), 0, SLOWEST_TEMPO);
+        let mut blocks = 0;
         for (plan, known) in self.plans.open_in_turn(now) {
+            blocks += known.blocks_awake();
             for &number in &known.open_batches {
                 runs += self.cx.ledger.batch(BatchId { plan, number }).map_or(0, |it| it.len());
             }
@@ -68,7 +70,19 @@ impl Node {
         }
         self.cx.effort.reviewed_runs += runs as u64;
         self.cx.pace.rest_from_runs(if self.neighbours.contacts.well_connected { 0 } else { runs });
+        self.cx.pace.pass_rest = self.cx.rest_after_pass(blocks + runs as u64);
         self.cx.pace.limit_rest(slowest);
+    }
+
+    /// Rows with their own estimates are of many classes, whose corrections come in a rush.
+    pub(super) fn follow_estimates_in_time(&mut self) {
+        if self.cx.pace.estimates_wait && self.cx.is_due(self.cx.pace.estimates_at) {
+            self.work_mut().estimates_changed();
+            self.set_tempo();
+            let blocks = self.plans.open().map(|(_, known)| known.blocks_awake()).sum();
+            self.cx.pace.estimates_at = self.cx.now + self.cx.rest_after_pass(blocks);
+            self.cx.pace.estimates_wait = false;
+        }
     }
 
     /// Acts on who has gone missing or been heard again.

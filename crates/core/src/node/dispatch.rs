@@ -156,8 +156,8 @@ impl Node {
             }
             ShardKey::Unmet(node, page) => self.names_mut().unmet_changed(node, page),
             ShardKey::Estimates => {
-                self.work_mut().estimates_changed();
-                self.set_tempo();
+                self.cx.pace.estimates_wait = true;
+                self.follow_estimates_in_time();
             }
             ShardKey::Deeds(plan) => self.plans_mut().deeds_changed(plan),
             ShardKey::Late(_) | ShardKey::Throttles(_) => {}

@@ -13,6 +13,7 @@ impl Node {
         self.cx.book.forget_written();
         self.cx.pace.note_version(self.cx.ledger.version(), self.cx.now);
         self.do_chores();
+        self.follow_estimates_in_time();
         self.file_backlog_in_time();
         self.transport_mut().publish_waits_in_time();
         self.plans_mut().repeat_in_time();
@@ -38,7 +39,8 @@ impl Node {
         }
         self.deliver();
         self.review_names();
-        self.names_mut().publish_wants();
+        let changes = std::mem::take(&mut self.agenda.short_changes);
+        self.names_mut().publish_wants(changes);
         self.names_mut().copy_pages_in_time();
         self.settle();
         self.acceptance_mut().review_panels();

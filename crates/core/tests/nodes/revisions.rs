@@ -52,6 +52,12 @@ fn latest(bench: &Bench, plan: PlanId) -> Vec<Latest> {
     let is_listed = |task: TaskId| ranges[&task.plan].iter().any(|it| it.contains(&task.index));
     assert!(latest.iter().all(|it| is_listed(it.task)));
     assert_eq!(ranges.values().flatten().map(|it| it.len()).sum::<usize>(), latest.len());
+    for it in &latest {
+        for name in [&*it.plain, &it.name].into_iter().chain(it.process()) {
+            let meant = kin.latest_meant(&[name.into()]).unwrap();
+            assert!(meant.contains(it) && meant.iter().all(|it| latest.contains(it)), "{name}");
+        }
+    }
     latest
 }
 

@@ -53,6 +53,11 @@ pub struct Scope {
 }
 
 impl Scope {
+    fn of(id: PlanId, mut parts: BTreeMap<PlanId, Vec<Range<u32>>>, history: Vec<PlanId>) -> Self {
+        let own = Some(parts.remove(&id).unwrap_or_default());
+        Self { key: id.to_string(), own, revisions: parts.into_iter().collect(), history }
+    }
+
     pub fn history(&self, node: &Inspector) -> Vec<PlanState> {
         self.history.iter().filter_map(|&id| node.plan_state(id)).collect()
     }
@@ -102,13 +107,28 @@ impl Api {
         };
         let found = self.study(stale, take, move |(id, kin), _| {
             let Some(kin) = kin else { return whole(id.to_string()) };
-            let mut parts = match replaced {
+            let parts = match replaced {
                 Replaced::Taken => kin.parts_ever(id),
                 Replaced::Left => kin.parts(id),
             };
             let history = if id == kin.first { kin.revisions } else { Vec::new() };
-            let own = Some(parts.remove(&id).unwrap_or_default());
-            Scope { key: id.to_string(), own, revisions: parts.into_iter().collect(), history }
+            Scope::of(id, parts, history)
+        });
+        Ok(found.await?.answer)
+    }
+
+    /// The latest scopes of all revisions in this scope's history, by their ids, from one snapshot.
+    pub async fn scopes_of_history(&self, of: &Scope, stale: bool) -> Result<Vec<(String, Scope)>> {
+        if of.history.is_empty() {
+            return Ok(Vec::new());
+        }
+        let key = of.key.clone();
+        let take = move |node: &Inspector| Ok(node.kin(view::find_plan(node, &key)?.id, None));
+        let found = self.study(stale, take, |kin, _| {
+            let parts = kin.map(|kin| kin.parts_of_revisions()).unwrap_or_default();
+            let scope =
+                |(id, parts): (PlanId, _)| (id.to_string(), Scope::of(id, parts, Vec::new()));
+            parts.into_iter().map(scope).collect()
         });
         Ok(found.await?.answer)
     }

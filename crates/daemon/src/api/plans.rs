@@ -1,7 +1,7 @@
 //! How plans and their tasks stand.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -42,8 +42,14 @@ pub async fn plans(
         (statuses(plans, &facts, as_of), revised)
     });
     let View { as_of, answer: (mut plans, revised) } = found.await?;
+    // A snapshot for each of many revisions would have all the others.
+    let mut scopes = HashMap::new();
     for status in plans.iter_mut().filter(|it| revised.contains(&it.name)) {
-        let scope = api.scope(LatestQuery { plan: status.plan.clone(), latest, stale }).await?;
+        let scope = match scopes.remove(&status.plan) {
+            Some(scope) => scope,
+            None => api.scope(LatestQuery { plan: status.plan.clone(), latest, stale }).await?,
+        };
+        scopes.extend(api.scopes_of_history(&scope, stale).await?);
         *status = api.status(scope, stale, Some(as_of.clone())).await?.answer;
     }
     Ok(Json(View { as_of, answer: plans }))

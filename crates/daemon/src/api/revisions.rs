@@ -240,7 +240,10 @@ fn select_latest(
     let none = |what: &str| {
         refuse(Code::Unknown, format!("as revised, plan {} has {what}", first.def().name))
     };
-    let mut latest = kin.latest()?;
+    let mut latest = match selection {
+        Selection::Names(names) => kin.latest_meant(names)?,
+        _ => kin.latest()?,
+    };
     match selection {
         Selection::All => {}
         Selection::Prefix(prefix) => latest.retain(|it| it.plain.starts_with(prefix)),

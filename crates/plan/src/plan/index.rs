@@ -43,7 +43,8 @@ impl<T: Copy> Index<T> {
     /// Every template that matches the name is among these, once.
     pub fn candidates(&self, name: &str) -> impl Iterator<Item = T> {
         let name = name.as_bytes();
-        let may_match = name.starts_with(&self.stem);
+        // For why an empty stem is not compared, see `same_version`.
+        let may_match = self.stem.is_empty() || name.starts_with(&self.stem);
         let shapes = if may_match { &self.shapes[..] } else { &[] };
         let fitting = shapes.iter().filter(|(head, tail)| head + tail <= name.len());
         fitting

@@ -3,6 +3,8 @@
 //! Each output of a written task is an ordinary task in a block of its own, with its own token and
 //! votes. Any of them can be made alone, by running the whole program and keeping one file.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::check::Written;
@@ -69,12 +71,16 @@ impl Plan {
         (0..=u8::MAX).zip(&output.names).filter_map(find).collect()
     }
 
-    /// The outputs of the task that was written with this name. Empty if there is none with several.
-    pub fn outputs_of(&self, process: &str) -> Vec<u32> {
-        let names = self.output_names.get_or_init(|| {
+    pub(super) fn output_names(&self) -> &BTreeSet<String> {
+        self.output_names.get_or_init(|| {
             let outputs = self.blocks.iter().filter_map(Block::output);
             outputs.filter_map(|it| it.names.get(usize::from(it.own)).cloned()).collect()
-        });
+        })
+    }
+
+    /// The outputs of the task that was written with this name. Empty if there is none with several.
+    pub fn outputs_of(&self, process: &str) -> Vec<u32> {
+        let names = self.output_names();
         let mut tasks = names.iter().filter_map(|name| self.producer(&format!("{process}/{name}")));
         let first = tasks.find(|&task| self.block(task).output().is_some());
         first.map_or_else(Vec::new, |task| self.outputs_with(task))

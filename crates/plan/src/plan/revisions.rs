@@ -6,6 +6,7 @@
 
 mod choosing;
 mod drafting;
+mod finder;
 mod reading;
 mod redo;
 
@@ -14,10 +15,12 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use rangemap::{RangeMap, RangeSet};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 pub use self::choosing::{Chooser, Doings, Verdicts};
 pub use self::drafting::Revised;
+use self::finder::Finder;
 use super::{Plan, PlanDef, PlanError, PlanKey};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
@@ -171,6 +174,7 @@ pub(super) struct LastStanding(Mutex<Option<Box<(Lineup, Standing)>>>);
 pub struct Versions<'p> {
     plans: Vec<(PlanId, &'p Plan)>,
     replaced: RangeSet<TaskId>,
+    finder: Finder<'p>,
 }
 
 impl PlanDef {
@@ -223,26 +227,43 @@ impl Plan {
 
     /// The task's name as its planner wrote it.
     pub fn plain_name(&self, task: u32) -> String {
-        let name = self.name(task);
-        name.strip_suffix(self.revision_tag()).unwrap_or(&name).into()
+        let (mut name, tag) = (self.name(task), self.revision_tag());
+        if !tag.is_empty() && name.ends_with(tag) {
+            name.truncate(name.len() - tag.len());
+        }
+        name
     }
 }
 
 impl<'p> Versions<'p> {
     pub fn new(plans: Vec<(PlanId, &'p Plan)>) -> Self {
         let runs = plans.iter().filter_map(|it| it.1.def.revision()).flat_map(Revision::replaced);
-        Self { replaced: runs.map(|(plan, tasks)| TaskId::range(plan, tasks)).collect(), plans }
+        let replaced = runs.map(|(plan, tasks)| TaskId::range(plan, tasks)).collect();
+        Self { replaced, finder: Finder::new(&plans), plans }
     }
 
-    fn plan(&self, id: PlanId) -> Option<&'p Plan> {
-        self.plans.iter().find(|it| it.0 == id).map(|it| it.1)
+    pub fn plan(&self, id: PlanId) -> Option<&'p Plan> {
+        self.finder.place(id).map(|place| self.plans[place].1)
+    }
+
+    fn at(
+        &self,
+        places: impl IntoIterator<Item = usize>,
+    ) -> impl Iterator<Item = (PlanId, &'p Plan)> {
+        places.into_iter().map(|place| self.plans[place])
+    }
+
+    /// The tasks of the plan that no revision names as replaced or dropped. Only these can stand.
+    pub fn unreplaced(&self, id: PlanId) -> Vec<u32> {
+        let all = TaskId::range(id, 0..self.plan(id).map_or(0, Plan::task_count));
+        self.replaced.gaps(&all).flat_map(|it| it.start.index..it.end.index).collect()
     }
 
     fn all(&self, plain: &str) -> Vec<Version<'p>> {
-        let version = |&(id, plan): &(PlanId, &'p Plan)| {
+        let version = |(id, plan): (PlanId, &'p Plan)| {
             Some(Version::of(TaskId { plan: id, index: plan.version_of(plain)? }, plan))
         };
-        self.plans.iter().filter_map(version).collect()
+        self.at(self.finder.makers(plain)).filter_map(version).collect()
     }
 
     /// Whether no revision has replaced or dropped this task of that plan.
@@ -255,12 +276,12 @@ impl<'p> Versions<'p> {
     /// Takes `all` versions of its name. A follower is dropped with the task that it is a copy of, since
     /// its revision had only not heard of that.
     fn is_dropped(&self, version: &Version<'p>, all: &[Version<'p>]) -> bool {
-        let drops = |&(id, plan): &(PlanId, &Plan)| {
+        let drops = |(id, plan): (PlanId, &Plan)| {
             plan.def.revision().is_some_and(|it| it.replaces(version.task))
                 && all.iter().all(|it| it.task.plan != id)
         };
         let mut sources = version.sources(all).peekable();
-        self.plans.iter().any(drops)
+        self.at(self.finder.replacers(version.task.plan).iter().copied()).any(drops)
             || sources.peek().is_some() && sources.all(|it| self.is_dropped(it, all))
     }
 
@@ -334,16 +355,21 @@ impl<'p> Versions<'p> {
         let all = TaskId::range(first, 0..original.task_count());
         let mut standing = RangeSet::from_iter(self.replaced.gaps(&all));
         let alone = |task: TaskId| TaskId::range(task.plan, task.alone());
+        let mut seen = FxHashSet::default();
         for (_, plan) in &self.plans {
             let Some(revision) = plan.def.revision() else { continue };
             for task in 0..plan.task_count() {
                 let plain = plan.plain_name(task);
+                if seen.contains(&plain) {
+                    continue;
+                }
                 match original.producer(&plain) {
                     Some(index) => standing.remove(alone(TaskId { plan: first, index })),
                     None if revision.of == first && task < revision.own => {}
                     None => continue,
                 }
                 standing.extend(self.latest(&plain)?.map(|version| alone(version.task)));
+                seen.insert(plain);
             }
         }
         let mut by_plan = BTreeMap::<_, Vec<_>>::new();
@@ -360,6 +386,23 @@ impl<'p> Versions<'p> {
         };
         let added = self.names_added(first, original);
         (0..original.task_count()).map(|task| original.name(task)).chain(added).collect()
+    }
+
+    /// Those of them that these may mean, as plain names, as versions or as tasks with several outputs.
+    pub fn names_meant(&self, first: PlanId, names: &[String]) -> BTreeSet<String> {
+        let Some(original) = self.plan(first) else {
+            return BTreeSet::new();
+        };
+        let outputs = BTreeSet::from_iter(self.plans.iter().flat_map(|it| it.1.output_names()));
+        let meant = names.iter().flat_map(|name| {
+            let outputs = outputs.iter().map(move |output| format!("{name}/{output}"));
+            outputs.chain([name.clone(), self.plain(name).into()])
+        });
+        let is_own =
+            |it: &Version| it.plan.def.revision().is_some() && it.written_for() == Some(first);
+        meant
+            .filter(|it| original.producer(it).is_some() || self.all(it).iter().any(is_own))
+            .collect()
     }
 
     /// Those of them that the `original` does not have.

@@ -17,6 +17,10 @@ const CHORE_BEATS: u64 = 30;
 const CHORE_REST_A_PLAN: Millis = 40;
 const CHORE_REST_A_PACK: Millis = 10;
 const CHORE_REST_A_RUN: Millis = 10;
+/// A pass over all open plans takes up to a microsecond for each block, run or name. A millisecond of rest
+/// for so many keeps each kind of pass under a tenth of the time, and small plans never wait.
+const ITEMS_A_MILLI_OF_REST: u64 = 100;
+const LEAST_ITEMS_FOR_REST: u64 = 1_000;
 const STATUS_BEATS: u64 = 6;
 /// A plan of tiny tasks can wait for hours. So routine statuses pause for one part in this
 /// many of the time since the ledger last changed, up to the longest lull.
@@ -41,6 +45,11 @@ pub struct Pace {
     chore_rest: Millis,
     /// The same, for the open runs.
     run_rest: Millis,
+    /// The same, for the open blocks and runs, on any node.
+    pub pass_rest: Millis,
+    /// When corrected estimates can next be acted on, and whether any wait for that.
+    pub estimates_at: Millis,
+    pub estimates_wait: bool,
     pub last_status: Millis,
     /// The ledger's version, and when that was first seen.
     version: (u64, Millis),
@@ -62,11 +71,22 @@ impl Default for Pace {
             last_chores: None,
             chore_rest: 0,
             run_rest: 0,
+            pass_rest: 0,
+            estimates_at: 0,
+            estimates_wait: false,
             last_status: 0,
             version: (0, 0),
             status_wanted: false,
             push_wanted: false,
         }
+    }
+}
+
+impl super::Context {
+    /// Counts a pass over all open plans, and tells how long the next of its kind should wait.
+    pub fn rest_after_pass(&mut self, items: u64) -> Millis {
+        self.effort.passed_items += items;
+        if items < LEAST_ITEMS_FOR_REST { 0 } else { items / ITEMS_A_MILLI_OF_REST }
     }
 }
 
@@ -99,9 +119,10 @@ impl Pace {
         self.run_rest = (runs as Millis * CHORE_REST_A_RUN).min(CHORE_BEATS * SLOWEST_TEMPO);
     }
 
-    /// The rest from runs leaves chores as frequent as they are at this tempo.
+    /// The rests from runs and passes leave chores as frequent as they are at this tempo.
     pub fn limit_rest(&mut self, tempo: Millis) {
-        self.run_rest = self.run_rest.min(tempo.saturating_mul(CHORE_BEATS));
+        let most = tempo.saturating_mul(CHORE_BEATS);
+        (self.run_rest, self.pass_rest) = (self.run_rest.min(most), self.pass_rest.min(most));
     }
 
     pub fn note_version(&mut self, version: u64, now: Millis) {
@@ -111,7 +132,7 @@ impl Pace {
     }
 
     pub fn next_chores(&self) -> Millis {
-        let rest = self.chore_rest.max(self.run_rest);
+        let rest = self.chore_rest.max(self.run_rest).max(self.pass_rest);
         self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 

@@ -1,5 +1,6 @@
 //! Where a task stands, as a planner is told.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use super::Context;
@@ -10,7 +11,7 @@ use crate::ledger::findings::Finding;
 use crate::ledger::runs::Lattice;
 use crate::ledger::task::{Cause, Failure, Marks, Phase, Run, TaskCell};
 use crate::ledger::terms::{Base, Term};
-use crate::plan::Block;
+use crate::plan::{Block, same_version};
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -301,12 +302,12 @@ impl Chances {
     }
 
     fn has_program(&self, block: &Block) -> bool {
-        let digest = kind_digest(&block.kind, &block.kind_version);
+        let digest = LazyCell::new(|| kind_digest(&block.kind, &block.kind_version));
         self.fleet
             .kinds
             .get(block.kind_in(&self.fleet))
-            .is_some_and(|kind| kind.version == block.kind_version)
-            || self.offered.iter().any(|&offered| offered == digest || offered == !digest)
+            .is_some_and(|kind| same_version(&kind.version, &block.kind_version))
+            || self.offered.iter().any(|&offered| offered == *digest || offered == !*digest)
     }
 }
 

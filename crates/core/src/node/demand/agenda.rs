@@ -9,6 +9,7 @@ use super::arrears::Arrears;
 use super::chains::Step;
 use super::chains::{Chains, Front};
 use super::groups::Groups;
+use super::missing::{ShortChange, rank};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::node::context::BUSY_TASKS;
 use crate::node::directory::Directory;
@@ -24,6 +25,8 @@ pub struct Agenda {
     pub groups: Groups,
     pub chains: Chains,
     pub short: BTreeSet<TaskId>,
+    /// Since the last step.
+    pub short_changes: Vec<ShortChange>,
     pub misfits: BTreeSet<TaskId>,
     /// Where the search among those goes on for each peer, and since when it has stood there.
     pub misfits_from: BTreeMap<NodeId, (TaskId, Millis)>,
@@ -240,6 +243,8 @@ impl Agenda {
                 count(&mut queue.waiting_tasks, 1);
                 if duty.state == State::Short {
                     list(&mut self.short);
+                    let rank = rank(task.plan, duty.urgency);
+                    self.short_changes.push(ShortChange { task, rank, is_short: present });
                 }
             }
             State::Ready => {

@@ -19,7 +19,7 @@ pub use self::chains::Step;
 pub use self::displaced::{Displaced, TURN_BEATS};
 pub use self::failures::Excused;
 pub use self::groups::Group;
-pub use self::missing::{Rank, Reader};
+pub use self::missing::{Rank, Reader, ShortChange, rank};
 pub use self::occupancy::Capacity;
 pub use self::requests::{Asker, List, Requests, TASKS_A_STEP};
 pub use self::slots::{Curfew, Running, Slots};

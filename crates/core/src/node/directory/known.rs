@@ -11,6 +11,7 @@ use super::deadlines::EXACT_DEADLINES;
 use super::fitting::fits;
 use super::lending::{Amendment, Loans, Need, pieces};
 use super::rivals::by_new_rule;
+use super::voids::Voids;
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Shared, ranges_of};
@@ -36,10 +37,7 @@ pub struct Known {
     pub presence: FxHashMap<u32, Presence>,
     /// The batches that still have a task to accept.
     pub open_batches: BTreeSet<u32>,
-    /// For each task that does without inputs which will never exist, their positions.
-    voids: FxHashMap<u32, BTreeSet<u32>>,
-    /// Those of them that are left with nothing to gather.
-    emptied: BTreeSet<u32>,
+    voids: Voids,
     /// Tasks that have an input here only from a source that they may not read.
     pub held_back: BTreeSet<u32>,
     /// For tasks that this node may bid for, the bytes that it has of their inputs.
@@ -152,8 +150,7 @@ impl Known {
             has_chains: plan.may_have_chain_of(3),
             many_deadlines: (deadlines.len() > EXACT_DEADLINES).then(|| Box::from_iter(deadlines)),
             presence: FxHashMap::default(),
-            voids: FxHashMap::default(),
-            emptied: BTreeSet::new(),
+            voids: Voids::default(),
             bare_batches: BTreeSet::new(),
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
@@ -173,6 +170,10 @@ impl Known {
             .into_iter()
             .flat_map(Plan::blocks)
             .filter(move |block| age / 2 < block.deadline)
+    }
+
+    pub fn blocks_awake(&self) -> u64 {
+        self.plan.awake().map_or(0, |plan| plan.blocks().len() as u64)
     }
 
     /// Gives up the memory that makes the plan quick to use.
@@ -215,9 +216,9 @@ impl Known {
     fn inputs_by(&self, presence: Option<&Presence>, index: u32, block: &Block) -> Inputs {
         let count =
             presence.map_or(0, |presence| presence.counts.get((index % BATCH_TASKS) as usize));
-        let voids = self.voids.get(&index).map_or(0, BTreeSet::len);
-        let has_none = voids > 0 && self.emptied.contains(&index);
-        if (count & !LEAD) + voids as u32 == block.input_count && !has_none {
+        let voids = self.voids.count(index);
+        let has_none = voids > 0 && self.voids.emptied.contains(&index);
+        if (count & !LEAD) + voids == block.input_count && !has_none {
             if self.held_back.contains(&index) { Inputs::Lead } else { Inputs::All }
         } else if count & LEAD != 0 || voids > 0 && self.is_void(index, block.lead) {
             Inputs::Lead
@@ -286,7 +287,7 @@ impl Known {
     }
 
     pub fn is_void(&self, index: u32, position: u32) -> bool {
-        self.voids.get(&index).is_some_and(|voids| voids.contains(&position))
+        self.voids.has(index, position)
     }
 
     /// The inputs that a task runs on.
@@ -304,18 +305,11 @@ impl Known {
         if position == block.lead {
             self.bare_batches.extend(tasks.start / BATCH_TASKS..tasks.end.div_ceil(BATCH_TASKS));
         }
-        let gathered = block.needed_inputs().start;
-        let emptied = |&index: &u32| {
-            let voids = self.voids.entry(index).or_default();
-            voids.insert(position)
-                && position < gathered
-                && voids.len() - voids.range(gathered..).count() == gathered as usize
-        };
-        self.emptied.extend(tasks.filter(emptied));
+        self.voids.add(tasks, position, block.needed_inputs().start);
     }
 
     pub fn emptied(&self, tasks: Range<u32>) -> Vec<u32> {
-        self.emptied.range(tasks).copied().collect()
+        self.voids.emptied.range(tasks).copied().collect()
     }
 
     /// What a task needs for itself.

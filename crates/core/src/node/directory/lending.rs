@@ -85,6 +85,8 @@ pub struct Lending {
     pub amended: BTreeMap<PlanId, RangeMap<u32, Amendment>>,
     /// A loan may have to be taken back, so all are worked out again.
     pub stale: bool,
+    /// That waits until then, on the local clock, unless a plan comes.
+    pub rests_until: Millis,
     /// The earliest deadline that is lent.
     pub expires: Option<Millis>,
     pub forecast: Option<Edition>,
@@ -143,6 +145,8 @@ pub struct Pass<'a> {
     pub adds: bool,
     unfollowed: Vec<(PlanId, Range<u32>, Need)>,
     names: u64,
+    /// The blocks and runs that it has gone through.
+    runs: u64,
     pub deliveries: Deliveries,
 }
 
@@ -153,7 +157,11 @@ impl<'a> Pass<'a> {
         amended: &'a BTreeMap<PlanId, RangeMap<u32, Amendment>>,
     ) -> Self {
         let (now, (loans, unfollowed, deliveries)) = (cx.mission_time(), Default::default());
-        Self { plans, now, amended, loans, adds: false, unfollowed, names: 0, deliveries }
+        Self { plans, now, amended, loans, adds: false, unfollowed, names: 0, runs: 0, deliveries }
+    }
+
+    pub fn items(&self) -> u64 {
+        self.runs + self.names
     }
 
     /// What these tasks need for themselves, in runs.
@@ -213,6 +221,8 @@ impl<'a> Pass<'a> {
         for plan in plans {
             self.lend_send_offs(cx, plan);
             let definition = &self.plans[&plan].plan;
+            let amended = self.amended.get(&plan).map_or(0, RangeMap::len);
+            self.runs += (definition.blocks().len() + amended) as u64;
             for block in definition.blocks().iter().filter(|block| block.input_count > 0) {
                 let own = self.own(plan, block.tasks.clone()).into_iter();
                 self.unfollowed.extend(own.map(|(tasks, need)| (plan, tasks, need)));
@@ -222,6 +232,7 @@ impl<'a> Pass<'a> {
         self.unfollowed.sort_by_key(|&(.., need)| std::cmp::Reverse(need.due));
         let mut sources = BTreeMap::<PlanId, Candidates>::new();
         while let Some((plan, tasks, need)) = self.unfollowed.pop() {
+            self.runs += 1;
             let reader = &self.plans[&plan].plan;
             let sources = sources.entry(plan).or_insert_with(|| self.plans.makers_for(reader));
             if sources.is_empty() {

@@ -16,6 +16,7 @@ mod revisions;
 mod rivals;
 mod series;
 mod standing;
+mod voids;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -31,6 +32,7 @@ pub use self::lending::{Amendment, Loans, Need, Pass, pieces};
 pub use self::lots::{Cut, LOT_TASKS};
 pub use self::producers::may_run;
 pub use self::renewing::Findings;
+pub use self::revisions::KinWalk;
 use self::rivals::Rivals;
 pub use self::rivals::is_backed;
 use self::series::Calendar;

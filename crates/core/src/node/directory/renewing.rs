@@ -211,13 +211,14 @@ impl Directory {
     ) -> Renewal {
         let (mut found, mut open) = (BTreeMap::new(), Vec::from_iter(sources.revisions.clone()));
         open.extend(sources.doings.keys());
+        let mut walk = super::KinWalk::default();
         while let Some(id) = open.pop() {
             if !found.contains_key(&id)
                 && !self.is_outvoted(id)
                 && let Some(plan) = self.in_effect(id, &cx.fleet)
             {
                 found.insert(id, plan);
-                open.extend(self.next_of_kin(id));
+                open.extend(walk.next_of_kin(self, id));
             }
         }
         let versions = Versions::new(found.iter().map(|(&id, plan)| (id, &**plan)).collect());

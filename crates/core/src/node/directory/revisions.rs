@@ -5,11 +5,45 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
+use rustc_hash::FxHashSet;
 
 use super::Directory;
 use crate::fleet::Fleet;
 use crate::ids::PlanId;
-use crate::plan::{Plan, Revision, Series};
+use crate::plan::{Outline, Plan, Revision, Series};
+
+/// What a search among revisions has been given, so that each of many is not given all the others again.
+#[derive(Default)]
+pub struct KinWalk {
+    prefixes: FxHashSet<Box<[u8]>>,
+    series: BTreeSet<PlanId>,
+}
+
+impl KinWalk {
+    /// Every revision that makes a name of the outline is among these, or was given before.
+    pub fn revisions_under(&mut self, plans: &Directory, outline: &Outline) -> Vec<PlanId> {
+        let mut is_new = |it: &[u8]| !self.prefixes.contains(it) && self.prefixes.insert(it.into());
+        plans.revisions_under(outline.prefixes().filter(|it| is_new(it)))
+    }
+
+    /// The revisions of the plan, or of the one that it revises, unless they were given before.
+    pub fn revisions_beside(&mut self, plans: &Directory, plan: PlanId) -> Vec<PlanId> {
+        let first = Some(plans.first_of(plan)).filter(|&first| self.series.insert(first));
+        first.map(|first| plans.series(first, Series::Revisions).0).unwrap_or_default()
+    }
+
+    /// One step of the search for all versions of a plan's tasks, and for the revisions that drop any.
+    /// It must be taken again from each plan that it gives.
+    pub fn next_of_kin(&mut self, plans: &Directory, id: PlanId) -> Vec<PlanId> {
+        let Some(known) = plans.get(&id).filter(|_| plans.has_revisions()) else {
+            return Vec::new();
+        };
+        let mut found = self.revisions_under(plans, known.plan.outputs_outline());
+        found.extend(self.revisions_beside(plans, id));
+        found.extend(plans.revision(id).iter().flat_map(|it| &it.replaces).map(|it| it.0));
+        found
+    }
+}
 
 impl Directory {
     pub fn revision(&self, id: PlanId) -> Option<&Revision> {
@@ -52,27 +86,13 @@ impl Directory {
         self.makers_under(prefixes).into_iter().filter(|&id| self.revision(id).is_some()).collect()
     }
 
-    /// The revisions of the plan, or of the one that it revises.
-    pub fn revisions_beside(&self, plan: PlanId) -> Vec<PlanId> {
-        self.series(self.first_of(plan), Series::Revisions).0
-    }
-
-    /// One step of the search for all versions of a plan's tasks, and for the revisions that drop any.
-    /// It must be taken again from each plan that it gives.
-    pub fn next_of_kin(&self, id: PlanId) -> Vec<PlanId> {
-        let Some(known) = self.get(&id).filter(|_| self.has_revisions()) else { return Vec::new() };
-        let mut found = self.revisions_under(known.plan.outputs_outline().prefixes());
-        found.extend(self.revisions_beside(id));
-        found.extend(self.revision(id).iter().flat_map(|it| &it.replaces).map(|it| it.0));
-        found
-    }
-
     /// The revisions that replace or drop tasks of the plan, once for each run of those.
     pub fn replacements(&self, plan: PlanId) -> Vec<(PlanId, Range<u32>)> {
         let (mut seen, mut open, mut runs) = (BTreeSet::new(), vec![plan], Vec::new());
+        let mut walk = KinWalk::default();
         while let Some(id) = open.pop() {
             if seen.insert(id) {
-                open.extend(self.next_of_kin(id));
+                open.extend(walk.next_of_kin(self, id));
                 let redirected = self.redirected(id);
                 let revision = redirected.as_ref().or(self.revision(id));
                 let replaced = revision.into_iter().flat_map(|it| it.replaced_of(plan));

@@ -18,6 +18,7 @@ use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::Refusal;
 use crate::node::context::Stage;
+use crate::node::directory::KinWalk;
 use crate::plan::{
     Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Version, Versions,
 };
@@ -33,6 +34,7 @@ pub struct Kin {
     /// Oldest first.
     pub revisions: Vec<PlanId>,
     next_number: u32,
+    /// In the order of their ids.
     states: Vec<PlanState>,
     gone: gone::Search,
     /// If the snapshot is for a revision.
@@ -104,7 +106,8 @@ impl Inspector<'_> {
         let mut ids = BTreeSet::from_iter(plans.revisions_under([format!("{plain}@").as_bytes()]));
         ids.extend(plans.producers(&plain).map(|task| task.plan));
         // A revision that drops the task makes no such name.
-        ids.extend(Vec::from_iter(ids.iter().flat_map(|&id| plans.revisions_beside(id))));
+        let mut walk = KinWalk::default();
+        ids.extend(Vec::from_iter(ids.iter().flat_map(|&id| walk.revisions_beside(plans, id))));
         let in_effect = |id| Some((id, plans.in_effect(id, &self.node.cx.fleet)?));
         let found = Vec::from_iter(ids.into_iter().filter_map(in_effect));
         Versions::new(found.iter().map(|(id, plan)| (*id, &**plan)).collect()).current(&plain)
@@ -146,7 +149,7 @@ impl Inspector<'_> {
             open.extend(plans.makers_under(file.outputs_outline().prefixes()));
             others = self.possible_readers(first);
         }
-        let mut found = BTreeSet::new();
+        let (mut found, mut walk) = (BTreeSet::new(), KinWalk::default());
         // Those whose inputs a revision may have to make again.
         let mut unsupplied = Vec::from_iter(file.map(|_| None));
         // Those that may have to make them, and the oldest plan whose readers have been among the `others`.
@@ -173,9 +176,9 @@ impl Inspector<'_> {
                 .filter(|it| id == first || it.def().edition().is_none() && !plans.is_outvoted(id));
             let Some(plan) = plan.filter(|_| found.insert(id)) else { continue };
             unsupplied.extend(file.map(|_| Some(id)));
-            open.extend(plans.next_of_kin(id));
+            open.extend(walk.next_of_kin(plans, id));
             if with_inputs {
-                open.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
+                open.extend(walk.revisions_under(plans, plan.inputs_outline()));
             }
             open.extend(take_readers(&mut others, plan));
         }
@@ -229,6 +232,22 @@ impl Inspector<'_> {
 fn take_readers(others: &mut Vec<(PlanId, &Outline)>, plan: &Plan) -> Vec<PlanId> {
     let readers = others.extract_if(.., |(_, inputs)| inputs.meets(plan.outputs_outline()));
     readers.map(|(id, _)| id).collect()
+}
+
+fn live_of(
+    versions: &Versions,
+    names: impl IntoIterator<Item = String>,
+    stage: impl Fn(TaskId) -> Option<Stage>,
+) -> Vec<Latest> {
+    let mut tasks = Vec::new();
+    for plain in names {
+        for Version { name, task, plan } in versions.live(&plain) {
+            let stage = stage(task).unwrap_or(Stage::Unknown);
+            let is_output = plan.block(task.index).output().is_some();
+            tasks.push(Latest { plain: plain.clone(), name, task, stage, is_output });
+        }
+    }
+    tasks
 }
 
 fn amendments(state: &PlanState) -> RangeMap<u32, (Option<u8>, Option<Millis>)> {
@@ -306,7 +325,18 @@ impl Kin {
         self.latest_by_plan().map(|_| self.live())
     }
 
-    /// The same, with every side of a fork.
+    /// Those of them that these names may mean, in a time that does not follow the size of the plan.
+    pub fn latest_meant(&self, names: &[String]) -> Result<Vec<Latest>, Fork> {
+        let versions = self.versions();
+        versions.standing(self.first)?;
+        let stage = |task: TaskId| {
+            let place = self.states.binary_search_by_key(&task.plan, |it| it.id).ok()?;
+            Some(self.states[place].stages(task.alone()).next()?.1)
+        };
+        Ok(live_of(&versions, versions.names_meant(self.first, names), stage))
+    }
+
+    /// As [`latest`](Self::latest), with every side of a fork.
     pub fn live(&self) -> Vec<Latest> {
         let versions = self.versions();
         let mut stages = RangeMap::new();
@@ -314,15 +344,7 @@ impl Kin {
             let runs = state.stages(state.all());
             stages.extend(runs.map(|(tasks, stage)| (TaskId::range(state.id, tasks), stage)));
         }
-        let mut tasks = Vec::new();
-        for plain in versions.names_of(self.first) {
-            for Version { name, task, plan } in versions.live(&plain) {
-                let stage = stages.get(&task).copied().unwrap_or(Stage::Unknown);
-                let is_output = plan.block(task.index).output().is_some();
-                tasks.push(Latest { plain: plain.clone(), name, task, stage, is_output });
-            }
-        }
-        tasks
+        live_of(&versions, versions.names_of(self.first), |task| stages.get(&task).copied())
     }
 
     /// The latest tasks, as the sorted ranges that they are of each plan.

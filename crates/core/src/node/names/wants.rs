@@ -17,7 +17,8 @@ use crate::ledger::values::{Wants, next_revision};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::context::Context;
 use crate::node::demand::{
-    Agenda, Asker, List, Moment, Rank, Reader, Requests, TASKS_A_STEP, TURN_BEATS,
+    Agenda, Asker, List, Moment, Rank, Reader, Requests, ShortChange, TASKS_A_STEP, TURN_BEATS,
+    rank,
 };
 use crate::node::shelf::Place;
 use crate::node::signals::TooLarge;
@@ -42,9 +43,8 @@ fn is_made_or_stopped(cx: &Context, task: TaskId) -> bool {
 }
 
 fn rank_of(agenda: &Agenda, task: TaskId) -> Rank {
-    let urgency = agenda.get(task).map(|duty| duty.urgency);
-    let (priority, due) = urgency.map_or((0, Millis::MAX), |it| (it.priority, it.due));
-    (Reverse(priority), due, task.plan)
+    let last = (Reverse(0), Millis::MAX, task.plan);
+    agenda.get(task).map_or(last, |duty| rank(task.plan, duty.urgency))
 }
 
 impl NamesMut<'_> {
@@ -105,7 +105,8 @@ impl NamesMut<'_> {
         }
     }
 
-    pub fn publish_wants(&mut self) {
+    pub fn publish_wants(&mut self, changes: Vec<ShortChange>) {
+        changes.into_iter().for_each(|change| self.requests.missing.follow(change));
         self.requests.fetches.write_new(self.cx);
         self.requests.stale |= self.requests.stale_at.take_if(|at| self.cx.is_due(*at)).is_some();
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
@@ -178,7 +179,7 @@ impl NamesMut<'_> {
         requests.missing = missing;
         names.extend(requests.fetching.pick_among(&fetches, most_needed - names.len(), moment));
         names.extend(requests.ahead.pick_among(&ahead, most - names.len(), moment));
-        let is_behind = requests.missing.is_behind(&self.agenda.short)
+        let is_behind = requests.missing.is_behind()
             || requests.fetching.is_behind()
             || requests.ahead.is_behind();
         requests.stale_at = is_behind.then_some(trial_ends);
@@ -189,8 +190,8 @@ impl NamesMut<'_> {
 
     fn note_missing_inputs(&mut self) {
         let mut inputs = 0;
-        let rank = |task| rank_of(self.agenda, task);
-        for task in self.requests.missing.unnoted(&self.agenda.short, TASKS_A_STEP, rank) {
+        let effort = &mut self.cx.effort.short_tasks;
+        for (task, rank) in self.requests.missing.unnoted(TASKS_A_STEP, effort) {
             if inputs >= INPUTS_A_STEP {
                 self.requests.stale = true;
                 return;
@@ -208,7 +209,7 @@ impl NamesMut<'_> {
                     self.requests.missing.add(NameKey::of(&name), Reader { task, position }, maker);
                 }
             }
-            self.requests.missing.note(task);
+            self.requests.missing.note(task, rank);
         }
     }
 
@@ -253,7 +254,8 @@ impl NamesMut<'_> {
 
     /// Drops what was noted about these tasks' inputs, because one has gone.
     pub fn forget_missing(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.requests.missing.forget(plan, tasks);
+        let rank = |task| self.agenda.short.contains(&task).then(|| rank_of(self.agenda, task));
+        self.requests.missing.forget(plan, tasks, rank);
     }
 
     /// The packs here that some node has come to want since the last call.

@@ -26,7 +26,8 @@ impl PlansMut<'_> {
 
     /// Brings the loans, and the agenda, in line with the plans and orders that have come.
     pub fn lend_urgency(&mut self) {
-        if !self.plans.lending.stale && self.plans.lending.new_plans.is_empty() {
+        let lending = &self.plans.lending;
+        if lending.new_plans.is_empty() && !(lending.stale && self.cx.is_due(lending.rests_until)) {
             return;
         }
         let mut new = std::mem::take(&mut self.plans.lending.new_plans);
@@ -40,7 +41,10 @@ impl PlansMut<'_> {
             pass.loans = new.iter().map(|&plan| (plan, Loans::new())).collect();
         }
         pass.lend_from(self.cx, new.into_iter());
-        let Pass { loans, adds, mut deliveries, .. } = pass;
+        let (items, Pass { loans, adds, mut deliveries, .. }) = (pass.items(), pass);
+        if stale {
+            self.plans.lending.rests_until = self.cx.now + self.cx.rest_after_pass(items);
+        }
         if adds {
             deliveries.append(&mut self.plans.lending.deliveries);
         }

@@ -124,7 +124,6 @@ impl PlansMut<'_> {
             } else if !is_filed {
                 known.do_without(tasks.clone(), position, counted);
                 self.skip_emptied(plan, tasks.clone());
-                self.cx.signal(Signal::InputsLost(plan, tasks.clone()));
                 self.cx.signal(Signal::DutiesStale(plan, tasks));
             }
         }

@@ -21,7 +21,7 @@ impl<'p> Versions<'p> {
     /// The tasks that stand, and read the dataset as the latest of its name.
     pub(super) fn readers(&self, dataset: &str) -> Vec<(TaskId, &'p Plan)> {
         let (mut readers, is_plain) = (Vec::new(), self.plain(dataset) == dataset);
-        for &(id, plan) in &self.plans {
+        for (id, plan) in self.at(self.finder.readers(dataset)) {
             plan.consumers(dataset, |tasks, position| {
                 for task in tasks.map(|index| TaskId { plan: id, index }) {
                     if self.stands(task, plan)
@@ -49,19 +49,15 @@ impl<'p> Versions<'p> {
     /// revision's task has that task's tag in its name, so the original can tell.
     fn redone_by(&self, redo: &Version<'p>) -> Option<Version<'p>> {
         let name = redo.name.strip_prefix(&redo.plan.def.name)?.strip_prefix('/')?;
-        self.plans.iter().find_map(|&(id, plan)| {
-            plan.def.revision().filter(|it| name.ends_with(&it.tag))?;
+        self.at(self.finder.taggers(name)).find_map(|(id, plan)| {
             Some(Version::of(TaskId { plan: id, index: plan.producer(name)? }, plan))
         })
     }
 
     /// The plain name of which this is a version.
-    fn plain<'n>(&self, name: &'n str) -> &'n str {
-        let mut revisions = self.plans.iter().filter_map(|it| Some((it.1, it.1.def.revision()?)));
-        let plain = revisions.find_map(|(plan, revision)| {
-            name.strip_suffix(&revision.tag).filter(|_| plan.producer(name).is_some())
-        });
-        plain.unwrap_or(name)
+    pub(super) fn plain<'n>(&self, name: &'n str) -> &'n str {
+        let maker = self.at(self.finder.taggers(name)).find(|it| it.1.producer(name).is_some());
+        &name[..name.len() - maker.map_or(0, |it| it.1.revision_tag().len())]
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::ids::{PlanId, TaskId};
+use crate::node::directory::KinWalk;
 use crate::node::inspect::{Inspector, Taint};
 use crate::plan::{Outdated, Series};
 
@@ -46,6 +47,7 @@ impl Inspector<'_> {
             Vec::from_iter(headers.filter_map(|it| Some((&*it.name, numbered(&it.name)?))));
         let (mut open, mut seen) =
             (Vec::from_iter(of.filter(|_| !awaited.is_empty())), BTreeSet::new());
+        let mut walk = KinWalk::default();
         while let Some(id) = open.pop() {
             let Some(plan) = self.plan(id).filter(|_| seen.insert(id)) else { continue };
             let revises_it =
@@ -53,7 +55,7 @@ impl Inspector<'_> {
             if let Some((name, _)) = awaited.iter().find(revises_it) {
                 return Some(name);
             }
-            open.extend(plans.next_of_kin(id));
+            open.extend(walk.next_of_kin(plans, id));
             open.extend(plans.makers_under(plan.inputs_outline().prefixes()));
         }
         None

@@ -4,14 +4,17 @@
 //!
 //! That depends on the plans alone, and on which are outvoted. So when that changes, only they and those downstream are traced again.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rangemap::{RangeMap, RangeSet};
 
 use super::alone;
 use crate::ids::{PlanId, TaskId};
+use crate::node::directory::KinWalk;
 use crate::node::inspect::Inspector;
 use crate::plan::{Outdated, Outline, Plan, Prefixes, Series, Versions};
 
@@ -53,42 +56,55 @@ pub(super) struct NewPlans {
     turns: usize,
 }
 
-/// Finds the few plans that bear on one, since a question to [`Versions`] goes through all of its plans.
+/// Finds the few plans that bear on one. A *family* are those that replace or drop each other's tasks.
 struct Kinship<'p> {
     plans: &'p BTreeMap<PlanId, Arc<Plan>>,
     makers: Prefixes,
-    /// For each plan, those that replace or drop any of its tasks.
-    revisions: BTreeMap<PlanId, Vec<PlanId>>,
+    families: Vec<Vec<PlanId>>,
+    family_of: BTreeMap<PlanId, usize>,
+    /// Of each set of families that has been asked for.
+    versions: BTreeMap<BTreeSet<usize>, Rc<Versions<'p>>>,
 }
 
 impl<'p> Kinship<'p> {
     fn of(plans: &'p BTreeMap<PlanId, Arc<Plan>>) -> Self {
-        let (mut makers, mut revisions) = (Prefixes::default(), BTreeMap::<_, Vec<_>>::new());
+        let (mut makers, mut ties) = (Prefixes::default(), BTreeMap::<_, Vec<_>>::new());
         for (&id, plan) in plans {
             makers.insert(plan.outputs_outline(), id);
-            for (old, _) in plan.def().revision().into_iter().flat_map(|it| &it.replaces) {
-                revisions.entry(*old).or_default().push(id);
+            let replaced = plan.def().revision().into_iter().flat_map(|it| &it.replaces);
+            for &(old, _) in replaced.filter(|it| plans.contains_key(&it.0)) {
+                ties.entry(old).or_default().push(id);
+                ties.entry(id).or_default().push(old);
             }
         }
-        Self { plans, makers, revisions }
+        let (mut families, mut family_of) = (Vec::new(), BTreeMap::new());
+        for &id in plans.keys() {
+            let (mut open, mut family) = (vec![id], Vec::new());
+            while let Some(id) = open.pop() {
+                if let Entry::Vacant(place) = family_of.entry(id) {
+                    place.insert(families.len());
+                    family.push(id);
+                    open.extend(ties.remove(&id).unwrap_or_default());
+                }
+            }
+            families.extend((!family.is_empty()).then_some(family));
+        }
+        Self { plans, makers, families, family_of, versions: BTreeMap::new() }
     }
 
     /// It has all versions of the plan's tasks, and the revisions that make its inputs.
-    fn versions(&self, plan: &'p Plan) -> Versions<'p> {
+    fn versions(&mut self, plan: &'p Plan) -> Rc<Versions<'p>> {
         let around =
             |outline: &'p Outline| outline.prefixes().flat_map(|it| self.makers.around(it));
         let is_revision = |id: &PlanId| self.plans[id].def().revision().is_some();
-        let mut open = Vec::from_iter(around(plan.outputs_outline()));
-        open.extend(around(plan.inputs_outline()).filter(is_revision));
-        let mut found = BTreeMap::new();
-        while let Some(id) = open.pop() {
-            if let Some(kin) = self.plans.get(&id).filter(|it| found.insert(id, &***it).is_none()) {
-                open.extend(self.revisions.get(&id).into_iter().flatten());
-                let replaced = kin.def().revision().into_iter().flat_map(|it| &it.replaces);
-                open.extend(replaced.map(|it| it.0));
-            }
-        }
-        Versions::new(found.into_iter().collect())
+        let kin =
+            around(plan.outputs_outline()).chain(around(plan.inputs_outline()).filter(is_revision));
+        let families = kin.map(|id| self.family_of[&id]).collect();
+        let versions = self.versions.entry(families).or_insert_with_key(|families| {
+            let ids = BTreeSet::from_iter(families.iter().flat_map(|&it| &self.families[it]));
+            Rc::new(Versions::new(ids.into_iter().map(|id| (*id, &*self.plans[id])).collect()))
+        });
+        versions.clone()
     }
 }
 
@@ -159,6 +175,7 @@ impl Inspector<'_> {
         }
         let (mut touched, mut around) = (BTreeSet::new(), Vec::new());
         let mut open = Vec::from_iter(new.iter().copied());
+        let (mut kin, mut read) = (KinWalk::default(), KinWalk::default());
         while let Some(id) = open.pop() {
             let Some(plan) = self.plan(id).filter(|_| touched.insert(id)) else { continue };
             let outputs = plan.outputs_outline().prefixes();
@@ -168,9 +185,9 @@ impl Inspector<'_> {
             };
             open.extend(readers.into_iter().filter(reads_it));
             open.extend(plans.series(id, Series::Editions).0);
-            open.extend(plans.next_of_kin(id).into_iter().chain(plans.rivals(id)));
+            open.extend(kin.next_of_kin(plans, id).into_iter().chain(plans.rivals(id)));
             around.extend(sources(id, plan));
-            around.extend(plans.revisions_under(plan.inputs_outline().prefixes()));
+            around.extend(read.revisions_under(plans, plan.inputs_outline()));
         }
         (touched, around)
     }
@@ -189,9 +206,9 @@ impl NewPlans {
             traced.cover(id, plan);
         }
         if !self.touched.is_empty() {
-            let kin = Kinship::of(&self.plans);
-            self.note_replaced(&kin, &mut traced);
-            self.spread(&kin, &mut traced);
+            let mut kin = Kinship::of(&self.plans);
+            self.note_replaced(&mut kin, &mut traced);
+            self.spread(&mut kin, &mut traced);
         }
         traced
     }
@@ -200,14 +217,21 @@ impl NewPlans {
         self.touched.iter().filter_map(|&id| Some((id, &**self.plans.get(&id)?)))
     }
 
-    fn note_replaced(&self, kin: &Kinship, Outdating { replaced, forked, .. }: &mut Outdating) {
+    fn note_replaced<'p>(
+        &'p self,
+        kin: &mut Kinship<'p>,
+        Outdating { replaced, forked, .. }: &mut Outdating,
+    ) {
         for (id, plan) in self.touched() {
             let Some(revision) = plan.def().revision() else { continue };
             replaced.extend(revision.replaced().map(|(of, tasks)| TaskId::range(of, tasks)));
             forked.remove(all_of(id));
             let versions = kin.versions(plan);
+            let unreplaced = versions.unreplaced(id);
             for task in (0..plan.task_count()).map(|index| TaskId { plan: id, index }) {
-                let live = versions.live(&plan.plain_name(task.index));
+                let may_stand = unreplaced.binary_search(&task.index).is_ok();
+                let live = may_stand.then(|| versions.live(&plan.plain_name(task.index)));
+                let live = live.unwrap_or_default();
                 if live.iter().all(|it| it.task != task) {
                     replaced.insert(alone(task));
                 } else if live.len() > 1 {
@@ -227,7 +251,11 @@ impl NewPlans {
         }
     }
 
-    fn spread(&self, kin: &Kinship, Outdating { replaced, outdated, .. }: &mut Outdating) {
+    fn spread<'p>(
+        &'p self,
+        kin: &mut Kinship<'p>,
+        Outdating { replaced, outdated, .. }: &mut Outdating,
+    ) {
         let (mut readers, mut editions) = (Prefixes::default(), Prefixes::default());
         for (id, plan) in self.touched() {
             outdated.remove(all_of(id));
