@@ -223,6 +223,7 @@ These are measurements and checks, with their methods.
 - [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)
 - [What the fixes of 0.6.0 cost](runs/costs-of-0.6.0.md)
 - [Where the payload goes](runs/where-the-payload-goes.md)
+- [Where the time goes in 0.8.0](runs/where-the-time-goes-in-0.8.0.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Where urgent results for Earth lose their time](runs/urgent-results-for-earth.md)
 
@@ -455,7 +456,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A node runs a bundle whose files have lost their execute bits](bugs/bundle-modes-not-checked.md)
 - [A node served a result that was built on a withdrawn one, while it lacked the plan](bugs/unread-plan-serves-withdrawn.md)
 - [A node served a result that was built on a withdrawn task of a plan that it lacked](bugs/unread-upstream-plan-serves-withdrawn.md)
-- [A node serves a revision's copy of a withdrawn task whose plan it lacks (open)](bugs/unread-plan-serves-withdrawn-copy.md)
+- [A node served a revision's copy of a withdrawn task whose plan it lacked](bugs/unread-plan-serves-withdrawn-copy.md)
 - [A node that had deleted a large dataset never started after damage](bugs/repair-fails-after-any-deletion.md)
 - [A node that was full at a rekey read the old key's letters after a restart](bugs/full-disk-forgets-rekey.md)
 - [A node that was moved to another machine abstained for good](bugs/moved-node-abstains-for-good.md)
@@ -520,6 +521,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A release froze the landers once a standing plan had often been paused](bugs/paused-standing-plan-freezes-release.md)
 - [A release missed distant data that was saved only on rovers](bugs/release-misses-data-on-far-rovers.md)
 - [A release with `?dry_run=true` deleted the data](bugs/unknown-parameter-still-releases.md)
+- [A released name was forgotten with the last lander's disk](bugs/known-last-lander-forgets-name.md)
 - [A repair freed a sound dataset whose file had a deleted pack's number](bugs/repair-frees-reused-file.md)
 - [A repair onto rovers paused after each lot](bugs/repair-onto-rovers-pauses.md)
 - [A repaired lander saved nothing for 48 hours](bugs/repaired-lander-saves-nothing.md)
@@ -627,6 +629,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A small fleet that grew could make two plans of one file](bugs/growing-fleet-splits-plan.md)
 - [A small node stands idle between tasks](bugs/small-node-idles-between-tasks.md)
 - [A sole host with a stuck bit settles its own mismatch](bugs/sole-host-with-a-stuck-bit.md)
+- [A sound node was blamed beside one that keeps restarting](bugs/checks-that-never-end-blame-a-sound-node.md)
 - [A sound task read `failed`, and then finished](bugs/lost-task-reads-failed-and-then-finishes.md)
 - [A spare route that carries nothing blocks a fetch](bugs/dead-letter-route-blocks-fetch.md)
 - [A sparse copy left the reserve holding no room](bugs/sparse-restore-hollows-reserve.md)
@@ -640,6 +643,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A start with read-only keys, and then a wipe, made a seal short](bugs/read-only-keys-seal-short.md)
 - [A store of 0.3.0 does not start the first time without a free inode](bugs/early-store-needs-free-inodes.md)
 - [A store that was bound from a readable disk was open to tasks](bugs/bound-store-open-to-tasks.md)
+- [A stuck bit that passed was taken for a kind that varies by processor](bugs/passing-stuck-bit-looks-like-a-processor.md)
 - [A survey kept no checkpoint, so it never ended on a rover that sleeps](bugs/survey-keeps-no-checkpoint.md)
 - [A suspended night spends the next sol's slot-hours](bugs/suspended-night-spends-budget.md)
 - [A swapped program's checkpoint was resumed](bugs/swapped-program-checkpoint-resumed.md)
@@ -648,6 +652,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A takeover was lost when its repeat was made again](bugs/remade-repeat-loses-takeover.md)
 - [A task deleted its own input to make room for its output](bugs/one-crash-makes-task-evict-its-input.md)
 - [A task drove out its own input](bugs/task-drives-out-its-own-input.md)
+- [A task failed while its sound result was crossing](bugs/known-task-fails-beside-sound-result.md)
 - [A task fails if it leaves a scratch file with the name of its output](bugs/scratch-with-outputs-name-fails-task.md)
 - [A task for an added node read `failed` where the fleet file lacked that node](bugs/task-of-added-node-reads-failed.md)
 - [A task is skipped if a seal rules out the input of its priority](bugs/sealed-out-priority-skips-task.md)
