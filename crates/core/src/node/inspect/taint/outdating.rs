@@ -166,7 +166,7 @@ impl Inspector<'_> {
             let plan = self.plan(id);
             matters(&id)
                 || plan.is_some_and(|it| it.def().round() > 0)
-                    && !plans.revisions_beside(id).is_empty()
+                    && !KinWalk::default().revisions_beside(plans, id).is_empty()
                 || plan
                     .is_some_and(|it| it.def().revision().is_some() || !sources(id, it).is_empty())
         };
