@@ -6,8 +6,8 @@
 
 **Cause.** The list was of all nodes in the fleet file that have a pin in the ledger.
 
-**Fix.** It leaves retired nodes out.
+**Fix.** It says which are retired. At first it left them out, but [such a pin now holds data](pin-on-retired-node-holds-nothing.md), so a planner must be able to find it.
 
-**Test.** `why_names_no_pin_on_a_retired_node` in crates/corvid/tests/planner/data.rs failed before.
+**Test.** `why_tells_which_pins_are_on_retired_nodes` in crates/corvid/tests/planner/data.rs. Its first form failed before the first fix.
 
 **Cost.** None.

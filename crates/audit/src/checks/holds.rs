@@ -281,9 +281,7 @@ impl Auditor {
 
     fn pin_stands(&self, given: &Given, on: NodeId, name: &str, at: Millis) -> bool {
         let by = at + self.slack;
-        self.survives(given, at)
-            && !self.holds.is_retired(on, by)
-            && !self.holds.is_lifted(given, by, |lifted| lifted.pins(on, name))
+        self.survives(given, at) && !self.holds.is_lifted(given, by, |lifted| lifted.pins(on, name))
     }
 
     /// The submissions and retries of the task that no cancel can have ended by then.

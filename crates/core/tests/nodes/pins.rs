@@ -651,10 +651,38 @@ fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_en
 }
 
 #[test]
-fn a_pin_on_a_retired_node_is_refused_since_it_would_hold_nothing() {
+fn a_pin_on_a_retired_node_is_refused_since_it_would_bring_no_copy() {
     let mut bench = Bench::new();
     assert!(order(&mut bench, 0, 0..1, true));
     bench.command(0, Command::Retire(ON)).unwrap();
     assert!(!order(&mut bench, 0, 1..2, true));
     assert!(order(&mut bench, 0, 0..1, false));
+}
+
+#[test]
+fn a_pin_outlasts_the_retirement_of_its_node_until_it_is_unpinned() {
+    for is_unheard in [false, true] {
+        let mut bench = Bench::new();
+        let pin = |keep| Command::Pin { node: ON, names: vec!["raw/1".into()], keep };
+        let kept = |bench: &Bench| [0, 1].map(|it| bench.hosts[it].node.locate("raw/1").is_some());
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.run_until(|_| false);
+        // The node that takes the pin may have yet to hear of the retirement.
+        if is_unheard {
+            crate::known_issues::isolate(&mut bench, 4);
+        }
+        bench.command(4, pin(true)).unwrap();
+        bench.run_until(|_| false);
+        bench.command(0, Command::Retire(ON)).unwrap();
+        let release = Command::Release { prefixes: vec!["raw/".into()], names: vec![] };
+        bench.command(0, release).unwrap();
+        bench.link(0, 4);
+        bench.run_until(|_| false);
+        (0..2).for_each(|lander| bench.squeeze(lander));
+        assert_eq!(kept(&bench), [true; 2], "unheard: {is_unheard}");
+        assert_eq!(bench.hosts[1].node.inspect(bench.now).pinned_on("raw/1"), [ON]);
+        bench.command(1, pin(false)).unwrap();
+        assert!(bench.run_until(|it| kept(it) == [false; 2]), "it is not released");
+    }
 }

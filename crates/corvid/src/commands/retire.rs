@@ -6,7 +6,7 @@ use crate::planner::Connection;
 /// Give up on a lost node for good
 ///
 /// This cannot be undone. Each node that hears of it refuses the lost node's key, copies again
-/// what it kept, and claims its tasks once their leases end.
+/// what it kept, and claims its tasks once their leases end. Pins on it hold released data until you `unpin` them.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid retire rover-7

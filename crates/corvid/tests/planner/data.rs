@@ -156,12 +156,14 @@ fn a_pin_that_exits_as_bad_input_has_pinned_nothing() {
 }
 
 #[test]
-fn why_names_no_pin_on_a_retired_node() {
+fn why_tells_which_pins_are_on_retired_nodes() {
     let basin = Basin::of(3);
     basin.put("r1", "map", "contours");
     basin.run("r1", "pin map --on r2 --on r3").exits(0);
     basin.run("r1", "why map").exits(0).says("it is pinned on r2 and r3.");
     basin.run("r1", "retire r3 --linked").exits(0);
+    basin.run("r1", "why map").exits(0).says("it is pinned on r2 and r3 (retired).");
+    basin.run("r1", "unpin map --on r3").exits(0);
     basin.run("r1", "why map").exits(0).says("it is pinned on r2.");
 }
 

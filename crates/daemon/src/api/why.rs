@@ -88,7 +88,9 @@ pub async fn why(
                     format!("is flagged, because it is bound to {} different hashes", several.len())
                 }
             };
-            let pinned = pinned_on.iter().map(|&id| view::node_name(node, id));
+            let pinned = pinned_on.iter().map(|&id| {
+                view::node_name(node, id) + if node.is_retired(id) { " (retired)" } else { "" }
+            });
             let pins = match pinned.len() {
                 0 => String::new(),
                 1..=NAMED_NODES => format!("; it is pinned on {}", list(pinned)),

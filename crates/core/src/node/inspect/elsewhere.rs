@@ -142,10 +142,9 @@ impl Inspector<'_> {
         }
     }
 
-    /// The nodes that are asked to keep a copy, and are not retired.
+    /// The nodes that are asked to keep a copy. A pin on a retired one still holds released data.
     pub fn pinned_on(&self, name: &str) -> Vec<NodeId> {
         let (cx, name) = (&self.node.cx, NameKey::of(name));
-        let is_pinned = |&node: &NodeId| cx.ledger.is_pinned(node, name) && !cx.is_retired(node);
-        self.fleet().ids().filter(is_pinned).collect()
+        self.fleet().ids().filter(|&node| cx.ledger.is_pinned(node, name)).collect()
     }
 }

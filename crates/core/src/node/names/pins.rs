@@ -29,7 +29,7 @@ impl NamesMut<'_> {
         if is_retired {
             let name = &self.cx.fleet.node(node).name;
             return Err(Refusal::Invalid(format!(
-                "{name} is retired, so a pin on it would hold nothing"
+                "{name} is retired, so a pin on it would bring no copy"
             )));
         } else if unpinned > 0 && ledger.pins(node).count() + unpinned as usize > PINS {
             return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));

@@ -25,7 +25,7 @@ pub enum Hold {
     Delivery,
     /// It has a result that may yet be accepted.
     Verdict,
-    /// A planner has pinned one of its names on any node.
+    /// A planner has pinned one of its names on any node, even one that has been retired since.
     Pin,
     /// A task that may yet run reads one of its names, on any node.
     Reader,
@@ -103,7 +103,7 @@ impl StorageMut<'_> {
 
     fn pinning_nodes(&self) -> Vec<NodeId> {
         let nodes = self.cx.ledger.pinning_nodes().into_iter();
-        nodes.filter(|&node| !self.cx.is_retired(node) && !Bug::IgnorePins.is_planted()).collect()
+        nodes.filter(|_| !Bug::IgnorePins.is_planted()).collect()
     }
 
     /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
