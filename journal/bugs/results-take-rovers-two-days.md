@@ -15,4 +15,4 @@ A tester that is a model found it on real nodes of 0.7.0, with [a script](../../
 - An output of 9.5 GB could never be made on an empty rover of 10 GB. So the rule lapses while at most a twentieth of the disk is taken by what cannot be deleted. One such output can then take the reserve.
 - Alerts of 1 kB stopped once bulky results had used the share. A limit by size alone has no bound on the sum, hence the overdraft. Each result may take a sixteenth of what is left of it.
 
-**What is left.** An input that a rover fetches before it is saved stays as its second copy, and can still reach into the two days. Refusing it would stop a cut-off team's tasks and reads. That was only read.
+What comes from other nodes [has the same limit](mates-result-takes-two-days.md).

@@ -1,6 +1,7 @@
-//! A rover's two days of room are for raw data, whatever its results and repeated puts take.
+//! A rover's two days of room are for raw data, whatever else is made on it or comes to it.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_sim::{Script, Simulation};
 
@@ -74,5 +75,79 @@ fn repeated_puts_in_a_cut_leave_two_days_for_raw_data() -> Outcome {
     let taken = megabytes_taken(&mut world, rover);
     assert!(repeated >= 80 && taken >= TWO_DAYS_MB, "{taken} MB beside {repeated} repeats");
     audited(world);
+    Ok(())
+}
+
+/// Why a team mate's data, which is on one disk only, may come to a rover.
+#[derive(Clone, Copy, Debug)]
+enum Errand {
+    SecondCopy,
+    Delivery,
+    Input,
+    Fetch,
+    Pin,
+}
+
+/// The rover has frames up to its reserve, and then meets a mate that has 2,400 MB under `m/`.
+fn beside_a_mate(errand: Errand, are_results: bool, count: u32) -> (Simulation, [NodeId; 3]) {
+    let size = 2_400 / u64::from(count);
+    let mut script = Script::new().nodes("rover", 2, ROVER).landers(1);
+    if are_results {
+        let deliver = if matches!(errand, Errand::Delivery) { "deliver = ['rover-1']" } else { "" };
+        let plan = bulky(count, &format!("{size} MB")) + "nodes = ['rover-2']\n" + deliver;
+        script = script.submit("rover-2", &plan);
+    }
+    if matches!(errand, Errand::Input) {
+        let plan = bulky(count, "1 kB").replace("m/", "out/");
+        script = script.submit("rover-1", &(plan + "inputs = ['m/{i}']\nnodes = ['rover-1']"));
+    }
+    let mut world = script.start();
+    let nodes @ [rover, mate, _] = world.ids(["rover-1", "rover-2", "lander-1"]);
+    (0..43).for_each(|i| world.put_now(rover, &format!("old/{i}"), 100 * MB).unwrap());
+    let names = Vec::from_iter((1..=count).map(|i| format!("m/{i}")));
+    for name in names.iter().filter(|_| !are_results) {
+        world.put_now(mate, name, size * MB).unwrap();
+    }
+    world.run_for(HOUR).unwrap();
+    world.connect(rover, mate, FAST);
+    match errand {
+        Errand::Fetch => _ = world.command(rover, Command::Fetch(names)).unwrap(),
+        Errand::Pin => {
+            _ = world.command(rover, Command::Pin { node: rover, names, keep: true }).unwrap();
+        }
+        _ => {}
+    }
+    world.run_for(3 * HOUR).unwrap();
+    (world, nodes)
+}
+
+#[test]
+fn nothing_that_comes_from_a_team_mate_takes_the_two_days() {
+    use Errand::{Delivery, Fetch, Input, Pin, SecondCopy};
+    let mut failures = Vec::new();
+    for errand in [SecondCopy, Delivery, Input, Fetch, Pin] {
+        for (are_results, count) in [(true, 2), (true, 24), (false, 2), (false, 24)] {
+            let (mut world, [rover, ..]) = beside_a_mate(errand, are_results, count);
+            let taken = megabytes_taken(&mut world, rover);
+            if taken < TWO_DAYS_MB {
+                failures.push((errand, are_results, count, taken));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn an_input_that_was_turned_away_comes_once_it_is_saved() -> Outcome {
+    for are_results in [false, true] {
+        let (mut world, [rover, mate, lander]) = beside_a_mate(Errand::Input, are_results, 2);
+        let has_run = |world: &Simulation| {
+            ["out/1", "out/2"].map(|it| world.node(rover).unwrap().locate(it).is_some())
+        };
+        assert_eq!(has_run(&world), [false; 2]);
+        world.connect(mate, lander, FAST);
+        assert!(world.wait_for(2 * HOUR, |it| has_run(it) == [true; 2])?, "{are_results}");
+        audited(world);
+    }
     Ok(())
 }

@@ -86,6 +86,11 @@ impl Suspects {
         cell.acknowledgments(me, |_| false).filter(|&[a, b]| together(a, b) || together(b, a))
     }
 
+    /// Whether raw data may displace the copy of `me`, on either of those grounds.
+    pub fn lets_go(&self, cell: &PackCell, me: NodeId) -> bool {
+        self.acknowledgments(cell, me).or_else(|| self.across_cut(cell, me)).is_some()
+    }
+
     /// Whether `me`, which has the bytes, should take a new token. That would make a cached copy
     /// impossible to delete, so mere silence calls on no rover unless it keeps the pack anyway.
     pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {

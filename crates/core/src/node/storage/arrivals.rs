@@ -22,6 +22,8 @@ pub struct Totals {
     pub fetching: u64,
     pub caching: u64,
     pub passing: u64,
+    /// The part of them that is results which will not make way once they are here.
+    pub staying_results: u64,
 }
 
 impl Totals {
@@ -32,6 +34,8 @@ impl Totals {
             self.fetching = by(self.fetching, it.bytes);
             self.caching = by(self.caching, if it.is_cache { it.bytes } else { 0 });
             self.passing = by(self.passing, it.is_passing.into());
+            let is_counted = it.stays && it.manifest.label.is_results();
+            self.staying_results = by(self.staying_results, if is_counted { it.bytes } else { 0 });
         }
     }
 

@@ -299,9 +299,7 @@ impl StorageMut<'_> {
             // A start has yet to count what else is on its disk.
             && !(self.cx.has_recovered() && self.has_room_to_keep(manifest.id));
         // A keeper that is only overdue is no reason to fill the room for frames with what could go.
-        let suspects = &self.cx.suspects;
-        let makes_way = self.cx.spec().role == Role::Rover
-            && suspects.acknowledgments(&cell, me).or(suspects.across_cut(&cell, me)).is_some();
+        let makes_way = self.cx.spec().role == Role::Rover && self.cx.suspects.lets_go(&cell, me);
         let is_called = calls(&cell)
             && !is_passing
             && (!is_secure && !makes_way || self.has_room_to_keep(manifest.id));

@@ -30,6 +30,8 @@ pub struct Incoming {
     /// It can be deleted as soon as it is here.
     pub is_cache: bool,
     pub(super) is_passing: bool,
+    /// It will not make way for raw data.
+    pub(super) stays: bool,
     /// It has results, or is for this node itself.
     pub(super) is_urgent: bool,
     /// When the fetch began, or when the last one ended.
@@ -52,6 +54,7 @@ impl Incoming {
             custody,
             is_cache,
             is_passing: false,
+            stays: false,
             is_urgent,
             since,
             next,
@@ -157,7 +160,14 @@ impl StorageMut<'_> {
         let to_come = partial.as_ref().map_or(bytes, |it| it.to_come);
         let promised = if may_promise { to_come } else { 0 };
         let has_a_turn = tenant.is_own() && self.is_bound_here(&manifest);
+        let (stays, is_results) =
+            (custody || !self.could_make_way(pack), manifest.label.is_results());
+        let to_keep = self.storage.room_to_keep(self.cx, tenant, is_results);
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
+            // What this node asks for is its second copy if it has no other, and so takes a guest's room.
+            _ if tenant == Tenant::Asked && stays && bytes > to_keep => {
+                self.note_shortage(bytes, tenant, Err(to_keep))
+            }
             true => self.make_room_to_announce(bytes, tenant),
             false if self.would_crowd_repairs(pack, bytes, tenant) => Err(0),
             false if may_promise && self.fit_over_released(bytes, tenant) => Ok(()),
@@ -182,6 +192,9 @@ impl StorageMut<'_> {
             return Some(if is_soon { Outcome::NotNow } else { Outcome::NoRoom });
         }
         if partial.is_none() {
+            if stays && is_results {
+                self.storage.note_output(self.cx, bytes);
+            }
             self.cx.write(Write::Put(Record::Partial(manifest.clone())));
         }
         if !by_letter {
@@ -196,12 +209,18 @@ impl StorageMut<'_> {
             custody: custody && tenant != Tenant::Passing,
             is_cache,
             is_passing: tenant == Tenant::Passing,
+            stays,
             is_urgent,
             since: self.cx.now,
             ..idle
         };
         self.storage.incoming.extend([incoming]);
         None
+    }
+
+    /// Whether raw data could displace a copy here that has no token.
+    fn could_make_way(&self, pack: PackId) -> bool {
+        self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.suspects.lets_go(cell, self.cx.me))
     }
 
     fn is_unsaved_guest(&self, pack: PackId, tenant: Tenant) -> bool {
@@ -227,9 +246,11 @@ impl StorageMut<'_> {
     fn would_crowd_instrument(&self, manifest: &Manifest) -> bool {
         let is_own_copy =
             self.storage.shelf.has(manifest.id) || self.tenant(manifest, true).is_own();
-        manifest.label.due.is_none()
-            && is_own_copy
-            && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
+        let room = || match manifest.label.due {
+            None => self.storage.room_for(self.cx, Tenant::Guest),
+            Some(_) => self.storage.room_to_keep(self.cx, Tenant::GuestResult, true),
+        };
+        is_own_copy && self.cx.full_size(manifest.size()) > room()
     }
 
     fn shares_reserve_with(&self, peer: NodeId) -> bool {

@@ -146,7 +146,7 @@ impl Storage {
         self.capacity(cx) / RESULTS_SHARE / OVERDRAFT_SHARE
     }
 
-    /// Call before a result or log that was made here is stored.
+    /// Call before a result or log takes room that it will not give back at once.
     pub(super) fn note_output(&mut self, cx: &Context, bytes: u64) {
         let (room, overdraft) = (self.room_for(cx, Tenant::Output), self.overdraft(cx));
         if room > overdraft {
@@ -258,19 +258,41 @@ impl Storage {
         self.shelf.used_bytes + self.reserve(cx) < self.capacity(cx) / 4
     }
 
+    /// What does not make way for the tenant.
+    fn stuck_bytes(&self, tenant: Tenant) -> u64 {
+        let stuck = (self.shelf.used_bytes - self.custody.spare_bytes)
+            .saturating_sub(self.reclaimable_bytes() + self.shelf.stowed.cache.bytes());
+        match tenant {
+            // Whatever is arriving is still on its sender, so it makes way for raw data.
+            Tenant::Instrument => {
+                stuck.saturating_sub(self.custody.stranded_bytes + self.reclaimable().announced)
+            }
+            _ => stuck + self.fetching_bytes() - self.incoming.totals().caching,
+        }
+    }
+
+    /// The most that leaves the two days to raw data, of a pack that could not be deleted again. It must fit
+    /// beside them, or else in the part of the reserve that is for results.
+    pub(super) fn room_to_keep(&self, cx: &Context, tenant: Tenant, is_results: bool) -> u64 {
+        let (stuck, share) = (self.stuck_bytes(tenant), self.capacity(cx) / RESULTS_SHARE);
+        // An output that takes nearly the whole disk could be made at no other time than while that is empty.
+        if self.reserve_for_raw(cx) == 0 || tenant == Tenant::Output && stuck <= share {
+            return u64::MAX;
+        }
+        let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
+        if !is_results {
+            return free.saturating_sub(self.reserve(cx));
+        }
+        let beside_raw = free.saturating_sub(self.reserve_for_raw(cx) + self.overdraft(cx));
+        let results = self.custody.stuck_result_bytes + self.incoming.totals().staying_results;
+        let slight = self.overdraft(cx).saturating_sub(self.disk.overdrawn_bytes) / SLIGHT_RESULTS;
+        beside_raw.max(share.saturating_sub(results)).max(slight)
+    }
+
     /// What a tenant can have if everything that may be deleted is.
     pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
-        let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
-        stuck = stuck.saturating_sub(self.reclaimable_bytes() + self.shelf.stowed.cache.bytes());
-        if tenant == Tenant::Instrument {
-            stuck =
-                stuck.saturating_sub(self.custody.stranded_bytes + self.reclaimable().announced);
-        }
-        // Whatever is arriving is still on its sender, so it makes way for raw data.
-        if tenant != Tenant::Instrument {
-            caching = self.incoming.totals().caching;
-            stuck += self.fetching_bytes() - caching;
-        }
+        let caching = if tenant == Tenant::Instrument { 0 } else { self.incoming.totals().caching };
+        let stuck = self.stuck_bytes(tenant);
         let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity(cx) / RESULTS_SHARE);
@@ -301,14 +323,11 @@ impl Storage {
         };
         // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
         let room = free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2));
-        // A result that a peer has been offered cannot be deleted again. But one that takes nearly the
-        // whole disk could be made at no other time than while that is empty.
-        if tenant != Tenant::Output || stuck <= share || self.reserve_for_raw(cx) == 0 {
-            return room;
+        match tenant {
+            // A result that a peer has been offered cannot be deleted again.
+            Tenant::Output | Tenant::GuestResult => room.min(self.room_to_keep(cx, tenant, true)),
+            _ => room,
         }
-        let beside_raw = free.saturating_sub(self.reserve_for_raw(cx) + self.overdraft(cx));
-        let slight = self.overdraft(cx).saturating_sub(self.disk.overdrawn_bytes) / SLIGHT_RESULTS;
-        room.min(beside_raw.max(share.saturating_sub(results)).max(slight))
     }
 
     fn is_passage_taken(&self) -> bool {
