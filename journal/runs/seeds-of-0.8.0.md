@@ -18,7 +18,7 @@ Any change shifts a seed, so that it passes on 0.7.0 says little. "New" is there
 | [2345120043](#a-cut-output-counts-against-its-kind) | A steady kind varies | Likelier | Fixed |
 | [2345120004](#a-stuck-bit-that-passes-looks-like-a-processor) | The same | No | Fixed |
 | [3045120001](#a-sale-never-ends) | A task never runs | No | Fixed |
-| [3045120056](#an-archive-stows-what-its-relay-no-longer-carries) | A pack has no third copy | No, a fix fell short | Open |
+| [3045120056](#an-archive-stows-what-its-relay-no-longer-carries) | A pack has no third copy | No, a fix fell short | Fixed |
 | [2535120036 and 3002120069](#rescued-data-stays) | Released data is on a rover | No sign of it | Known, and open |
 | [2046000012](#a-sole-host-with-a-stuck-bit), on 0.7.0 | Wrong bytes are accepted | No | Known, and open |
 
@@ -65,9 +65,11 @@ That is [the known bug](../bugs/seeds-that-stall.md#a-sale-never-ends), which ha
 
 **Read.** The archive stows a pack after two hours, while the relay's profile still names a lander. A new profile wakes no stowed pack. 0.7.0 relieved no such relay at all.
 
-A user sees data stay on two copies, and nothing is lost. **Likely fix:** recheck the stowed packs when a relay's last lander lapses.
+A user sees data stay on two copies, and nothing is lost.
 
-**Test.** `known_issue_it_does_so_if_the_relay_has_only_just_left_the_landers`.
+**Fix.** A relay's profile says two things of whether its packs can rest: that it meets no lander, and that it leads to an archive. When either changes, a node sorts the undrained stowed packs of that relay again. That costs a pass over their tokens.
+
+**Test.** `it_does_so_if_the_relay_has_only_just_left_the_landers`, which failed before.
 
 ## Rescued data stays
 

@@ -194,7 +194,8 @@ impl Node {
             ShardKey::Checks(node) => self.work_mut().card_changed(node),
             ShardKey::Trust(node) => self.work_mut().trust_changed(node),
             ShardKey::OldChecks(_) | ShardKey::OldTrust(_) => {}
-            ShardKey::Profile(_) | ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
+            ShardKey::Profile(node) => self.storage_mut().profile_changed(node),
+            ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
         }
     }
 

@@ -479,8 +479,7 @@ fn what_an_archive_and_a_relay_keep_comes_to_rest() {
 
 /// As in seed 3045120056. For some hours, the relay still seems to meet a lander.
 #[test]
-#[should_panic(expected = "no lander gets it")]
-fn known_issue_it_does_so_if_the_relay_has_only_just_left_the_landers() {
+fn it_does_so_if_the_relay_has_only_just_left_the_landers() {
     let script = landers(2).nodes("archive", 1, "storage = '1 PB'");
     let mut world = script.nodes("relay", 1, "storage = '64 GB'").start();
     let [rover, relay] = world.ids(["rover-1", "relay-1"]);

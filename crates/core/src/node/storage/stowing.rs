@@ -48,6 +48,16 @@ pub struct Stowing {
     pub(super) spent: spent::Spent,
     /// For each archive since the last search, where in the backlog to go on, if any is left.
     next_for: BTreeMap<NodeId, Option<PackId>>,
+    /// Where each relay led when the backlog was last sorted for it.
+    ways: BTreeMap<NodeId, Ways>,
+}
+
+/// All that a relay's profile says of whether the packs which it keeps can rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Ways {
+    /// It has met none for a long time, if ever.
+    meets_no_lander: bool,
+    meets_outlet: bool,
 }
 
 impl Stowing {
@@ -169,14 +179,7 @@ impl StorageMut<'_> {
         if !cell.kept_by(me) || self.storage.custody.is_drained(fleet, cell) {
             return false;
         } else if is_archive(me) {
-            let is_met = |&(node, minutes): &(NodeId, u16)| {
-                fleet.is_station(node)
-                    && !is_archive(node)
-                    && Millis::from(minutes) * MINUTE <= fleet.silence
-            };
-            let relays = cell.keepers().filter(|&it| fleet.is_relay(it));
-            let mut profiles = relays.filter_map(|it| self.cx.ledger.profile(it));
-            return profiles.any(|it| !it.value.neighbours.iter().any(is_met));
+            return cell.keepers().any(|it| fleet.is_relay(it) && self.ways(it).meets_no_lander);
         }
         let is_dark = |it| self.cx.suspects.is_silent(it) && self.cx.ledger.profile(it).is_some();
         let is_bound_for_archive = || {
@@ -187,13 +190,38 @@ impl StorageMut<'_> {
         // The profile remembers the meetings of earlier starts.
         let earlier = self.cx.ledger.profile(me).into_iter().flat_map(|it| &it.value.neighbours);
         let mut met = self.neighbours.contacts.meetings.keys().chain(earlier.map(|(it, _)| it));
-        let leads_on = |relay| {
-            let mut met =
-                self.cx.ledger.profile(relay).into_iter().flat_map(|it| &it.value.neighbours);
-            relay == me || met.any(|&(node, _)| self.is_outlet(node))
-        };
+        let leads_on = |relay| relay == me || self.ways(relay).meets_outlet;
         cell.keepers().any(|it| fleet.is_relay(it) && !(is_bound_for_archive() && leads_on(it)))
             || !met.any(|&node| self.is_outlet(node) && !self.cx.is_retired(node))
+    }
+
+    fn ways(&self, relay: NodeId) -> Ways {
+        let (fleet, met) =
+            (&self.cx.fleet, self.cx.ledger.profile(relay).map(|it| &it.value.neighbours));
+        let is_lander = |&(node, minutes): &(NodeId, u16)| {
+            fleet.is_station(node)
+                && fleet.role(node) != Role::Archive
+                && Millis::from(minutes) * MINUTE <= fleet.silence
+        };
+        Ways {
+            meets_no_lander: met.is_some_and(|met| !met.iter().any(is_lander)),
+            meets_outlet: met.is_some_and(|met| met.iter().any(|it| self.is_outlet(it.0))),
+        }
+    }
+
+    /// Wakes the stowed packs that must move on, now that a relay which keeps them leads elsewhere.
+    pub fn profile_changed(&mut self, node: NodeId) {
+        if !self.cx.fleet.contains(node) || !self.cx.fleet.is_relay(node) {
+            return;
+        }
+        let ways = self.ways(node);
+        if self.storage.stowing.ways.insert(node, ways) != Some(ways) {
+            let is_kept = |&pack: &PackId| {
+                self.storage.shelf.stowed.has(pack)
+                    && self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(node))
+            };
+            self.sort_stowed(Vec::from_iter(self.storage.stowing.backlog.iter().filter(is_kept)));
+        }
     }
 
     /// Whether it is an archive, or a relay that may lead to one.
