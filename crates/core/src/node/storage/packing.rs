@@ -295,6 +295,16 @@ impl StorageMut<'_> {
         let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
         stored.open = false;
         Arc::make_mut(&mut stored.manifest).items.shrink_to_fit();
+        if let Stream::Standby(first, _) = *stream
+            && (self.cx.ledger.pack(first))
+                .is_some_and(|it| it.released && !it.is_renewed_by(self.cx.me))
+        {
+            // The mark has ended every renewal, so the release came after these puts and must cover them.
+            let page = self.cx.book.page(first);
+            for item in &mut Arc::make_mut(&mut stored.manifest).items {
+                item.born = Some(page.as_ref().and_then(|it| it.born(&item.name)).unwrap_or(first));
+            }
+        }
         let manifest = stored.manifest.clone();
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
         self.cx.signal(Signal::PackClosed(manifest.clone()));

@@ -61,6 +61,30 @@ fn a_pinned_repeat_stays_until_it_is_unpinned_or_raw_data_needs_its_room() {
 }
 
 #[test]
+fn a_pinned_repeat_goes_with_a_release_that_came_after_it() {
+    for restarts in [false, true] {
+        let mut bench = repeated_in_a_cut();
+        let pin = |keep| Command::Pin { node: NodeId(5), names: vec!["raw/1".into()], keep };
+        bench.command(ROVER, pin(true)).unwrap();
+        for lander in [0, 1, 0] {
+            bench.messages_of_a_meeting(ROVER, lander);
+            bench.cut(ROVER, lander);
+        }
+        assert!(has(&bench, ROVER) && is_saved(&bench));
+        release_on(&mut bench, 0);
+        bench.command(0, pin(false)).unwrap();
+        pass(&mut bench);
+        (0..2).for_each(|lander| squeeze(&mut bench, lander));
+        assert!(!has(&bench, 0) && !has(&bench, 1));
+        if restarts {
+            bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+        }
+        bench.link_all();
+        assert!(bench.run_until(|it| packs(it).is_empty()), "restarts: {restarts}");
+    }
+}
+
+#[test]
 fn a_team_mate_can_fetch_a_repeat_in_a_cut() {
     let mut bench = repeated_in_a_cut();
     isolate(&mut bench, 4);
