@@ -9,6 +9,12 @@ A keeper that ever deletes in the one deletes in the other.
 from any earlier start that a peer tells an empty store of, or from a reading of its clock that is over an hour later than its disk knows. Its own sweeps are not held up, so neither is its own seal.
 
 **Tests.** `a_pin_that_survives_only_in_a_letter_stops_a_release` was an expected failure. It now covers a wipe and a restore, each with and without a further restart, and checks that unpinned data still goes.
-`so_does_one_after_a_restore_that_no_node_can_tell_from_a_restart` is expected to fail. A letter that is later than the `silence` is not covered either.
+
+**A recent backup.** To every other node, the restore of a backup that is under an hour old looks like a restart. But `keys/sent` is not restored. So a node lists there the number of its last pin or retry when it posts a letter.
+A start whose store has a lower number knows of the loss. `so_does_one_after_a_restore_that_no_other_node_can_tell_from_a_restart` was an expected failure. It costs 32 bytes for each letter that follows a new hold.
+Waiting after every start was weighed: a node that is off each night would then never sign.
+
+**What is left.** A letter that is later than the `silence`, and a recent snapshot that takes `keys/` back too, both by the argument above. And a plan has no such number, so one that was submitted since a recent backup is not covered.
+That could be fixed by numbering plans as holds, which was not tried. `so_does_a_plan_after_such_a_restore` is expected to fail.
 
 **Cost.** For 48 hours after such a loss, by default, no other node's sweep ends. Released data then goes only for room, and a seal after a second loss, or the finding that a name is lost, waits that long.

@@ -102,6 +102,14 @@ impl Ledger {
         names.filter(|(_, pages)| any_stands(pages)).map(|(&name, _)| name)
     }
 
+    /// The number in one of the two shards that tell of a node's last pin or retry.
+    pub fn last_hold(&self, key: ShardKey) -> Option<u32> {
+        match &*self.shard(key)? {
+            Shard::LastHold(last) => Some(last.revision),
+            _ => None,
+        }
+    }
+
     /// The nodes that have had pins. This node's fleet file may not have them yet.
     pub fn pinning_nodes(&self) -> BTreeSet<NodeId> {
         self.pins.keys().copied().collect()

@@ -461,9 +461,21 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "the pinned data is gone")]
-    fn so_does_one_after_a_restore_that_no_node_can_tell_from_a_restart() {
-        pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: HOUR }, &[]);
+    fn so_does_one_after_a_restore_that_no_other_node_can_tell_from_a_restart() {
+        for restarts in [&[][..], &[10 * HOUR, 30 * HOUR, 50 * HOUR, 70 * HOUR]] {
+            pin_in_the_post(FaultKind::Rollback { lasting: MINUTE, age: HOUR }, restarts);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the held data is gone")]
+    fn so_does_a_plan_after_such_a_restore() {
+        hold_in_the_post(true, FaultKind::Rollback { lasting: MINUTE, age: HOUR }, &[], MINUTE);
+    }
+
+    #[test]
+    fn so_does_a_plan_after_a_wipe() {
+        hold_in_the_post(true, FaultKind::Wipe { lasting: MINUTE }, &[], MINUTE);
     }
 
     #[test]
@@ -481,19 +493,23 @@ mod known_issues {
     fn so_does_one_whose_writer_restarts_more_often_than_its_disk_lists() {
         let restarts = Vec::from_iter((0..140).map(|it| 305 * MINUTE + it * 45 * SECOND));
         let restore = FaultKind::Rollback { lasting: MINUTE, age: 4 * HOUR };
-        pin_in_the_post_with_pauses(restore, &restarts, SECOND);
+        hold_in_the_post(false, restore, &restarts, SECOND);
     }
 
     fn pin_in_the_post(loss: FaultKind, restarts: &[u64]) {
-        pin_in_the_post_with_pauses(loss, restarts, MINUTE);
+        hold_in_the_post(false, loss, restarts, MINUTE);
     }
 
-    fn pin_in_the_post_with_pauses(loss: FaultKind, restarts: &[u64], lasting: u64) {
+    fn hold_in_the_post(is_plan: bool, loss: FaultKind, restarts: &[u64], lasting: u64) {
         let sky = Sky::default().near("lander-1", "lander-2").both(0, 3 * HOUR);
         let sky =
             sky.row((4 * HOUR, 5 * HOUR), ["archive-1", "lander-2"], [1_000_000, 0], 20 * HOUR);
         let script = Script::new().landers(2).nodes("archive", 1, EARTH);
         let script = script.with("[[release]]\nat = '6h'\nnode = 'lander-1'\nprefix = 'raw/'");
+        let plan = "name = 'late'\nhome = 'lander-1'\n[[tasks]]\nname = 'out'\nkind = 'work'\n\
+            inputs = ['raw/0', 'never']\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '9 sols'";
+        let submit = "[[submit]]\nat = '241m'\nnode = 'archive-1'\nplan = 'late.toml'";
+        let script = if is_plan { script.file("late.toml", plan).with(submit) } else { script };
         let mut world = script.file("contacts.csv", &sky.both(7 * HOUR, 4 * DAY).file()).start();
         let [mars, earth] = ends(&world);
         world.put_now(mars, "raw/0", MB).unwrap();
@@ -505,7 +521,9 @@ mod known_issues {
             world.keep_disk(earth);
         }
         let pin = Command::Pin { node: mars, names: vec!["raw/0".into()], keep: true };
-        world.command(earth, pin).unwrap();
+        if !is_plan {
+            world.command(earth, pin).unwrap();
+        }
         world.run_until(5 * HOUR).unwrap();
         world.inject(earth, loss);
         for &at in restarts {
@@ -514,8 +532,8 @@ mod known_issues {
         }
         world.run_until(4 * DAY).unwrap();
         assert!(!has(&world, mars, "raw/unpinned"), "the sweeps never end");
-        assert_eq!(world.node(mars).unwrap().ledger().pins(mars).count(), 1);
-        assert!(has(&world, mars, "raw/0"), "the pinned data is gone");
+        assert_eq!(world.node(mars).unwrap().ledger().pins(mars).count(), usize::from(!is_plan));
+        assert!(has(&world, mars, "raw/0"), "the held data is gone");
     }
 
     #[test]

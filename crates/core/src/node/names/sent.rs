@@ -13,6 +13,7 @@
 //! was made known. Time is no evidence, so only a retired node is given up on. With a whole list, the
 //! word of the starts that had the [`offers`] can be enough.
 
+mod holds;
 mod offers;
 
 use std::collections::BTreeSet;
@@ -107,6 +108,7 @@ impl NamesMut<'_> {
     /// Call at the end of each step.
     pub fn note_offers(&mut self) {
         self.storage.note_offered_results(self.cx);
+        self.list_posted_holds();
         if self.cx.spec().role > Role::Rover && self.storage.shelf().used_bytes > 0 {
             self.list(Sign::Used.of_node(self.cx.me));
         }
@@ -162,6 +164,7 @@ impl NamesMut<'_> {
         let has_list = sent.packs.contains(founded) || sent.packs.contains(filled);
         let offers = (has_list && !sent.has_new_gap()).then_some(&sent.offers);
         self.storage.check_unoffered(self.cx, offers);
+        self.miss_posted_holds();
         if !has_list {
             self.fill_list();
             self.note_missing_before_list();

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use crate::ids::NodeId;
 use crate::ledger::runs::Shared;
 use crate::ledger::values::{Latest, hybrid_timestamp};
-use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::ledger::{Shard, ShardKey};
 use crate::node::context::Context;
 use crate::node::storage::StorageMut;
 use crate::time::Millis;
@@ -27,18 +27,11 @@ impl Announced {
     }
 }
 
-fn number_in(ledger: &Ledger, key: ShardKey) -> Option<u32> {
-    match &*ledger.shard(key)? {
-        Shard::LastHold(last) => Some(last.revision),
-        _ => None,
-    }
-}
-
 impl StorageMut<'_> {
     /// Call in the step in which a planner gives a hold on this node.
     pub fn announce_hold(&mut self) {
         let keys = [ShardKey::HoldsAnnounced(self.cx.me), ShardKey::HoldsTold(self.cx.me)];
-        let known = number_in(&self.cx.ledger, keys[0]);
+        let known = self.cx.ledger.last_hold(keys[0]);
         let revision = hybrid_timestamp(known, self.cx.mission_time());
         for key in keys {
             self.cx.ledger.add(key, Shard::LastHold(Shared::new(Latest { revision, value: () })));
@@ -47,7 +40,7 @@ impl StorageMut<'_> {
 
     pub fn announced_holds_changed(&mut self, by: NodeId) {
         let keys = [ShardKey::HoldsAnnounced(by), ShardKey::HoldsTold(by)];
-        let [announced, told] = keys.map(|key| number_in(&self.cx.ledger, key));
+        let [announced, told] = keys.map(|key| self.cx.ledger.last_hold(key));
         let missing = &mut self.storage.releases.announced.0;
         if announced > told {
             missing.entry(by).or_insert(self.cx.now);
