@@ -19,7 +19,7 @@ A copy that two other nodes keep is not limited, and takes no token beyond the l
 **Tests,** in crates/sim/tests/sim/reserve.rs, and both failed before: `nothing_that_comes_from_a_team_mate_takes_the_two_days` and `an_input_that_was_turned_away_comes_once_it_is_saved`.
 
 **Cost.** A rover that is down to its reserve gets no unsaved input until that is saved elsewhere. Its task is handed on, or waits if it is tied to the rover, and so does a `get`. A large result stays unsaved in a full team.
-In simulation, tasks on time went from 12,697 to 12,703 in an `--eviction-storm` and stayed at 9,657 in a `storm` (seed 9501). Two [short years](../decisions/what-a-short-team-sends.md#opposite-ends) moved by -44 and +78 of 12,670.
+In simulation, tasks on time went from 12,697 to 12,703 in an `--eviction-storm` and stayed at 9,657 in a `storm` (seed 9501). Four [short years](../decisions/what-a-short-team-sends.md#opposite-ends) moved by -44 to +189 of 12,670.
 
 **Weighed, and not built.** An unsaved input could come without a token, and make way later. But if its maker is lost meanwhile, that deletes the last copy.
 

@@ -77,8 +77,28 @@ With those fixes, 9401 has 93.1%, 9402 is unchanged, and both refuse as many fra
 
 None of these refused a frame.
 
+## Opposite ends
+
+The two keepers of a backlog were then made to send different packs: the one with the higher token goes through their common packs backwards. No keeper leaves a pack to the other, as with the hash above.
+In the staged test that takes the frames which cross twice from 20 of 40 to at most 4. **It lost all the same,** and is kept as [a patch](opposite-ends.patch).
+
+These are short years of 36 sols, with disks of 40 GB and all their work. Each cell has the tasks on time of 12,670, and the frames refused of about 6,220. The last two seeds were not tuned on.
+
+| Seed | 5a9f84ea | With [one limit on what a rover keeps](../bugs/mates-result-takes-two-days.md) | And opposite ends before the pressure | And under pressure too, in place of the shuffle |
+| --- | --- | --- | --- | --- |
+| 9101 | 6,861, 262 | 6,817, 279 | 6,815, 280 | 6,808, 292 |
+| 9103 | 6,615, 295 | 6,693, 280 | 6,684, 276 | 6,625, 303 |
+| 9201 | 6,243, 512 | 6,278, 505 | 6,197, 512 | |
+| 9403 | 5,263, 559 | 5,452, 552 | 5,408, 564 | |
+
+The patch refused 16 more frames in all, and had 136 fewer tasks on time. That is no more than an unrelated change moves a run, as the first two columns show, but it is no gain.
+With 20 rovers in seed 9501, `tactical` and an `--eviction-storm` moved by +5 and -1 of 13,420.
+
+**The wrong guess** was that bytes sent twice cost frames. By the first table, they are sent mostly before there is a runway, when links also stand idle, so sparing them may only add idle time. That was not traced again.
+Under pressure each link has its own order already. Raw data for the first time fills three quarters of the links, so what is left to gain lies in the idle time of the first sols, and in the results.
+
 ## What is left
 
 Rovers still refuse frames where the bound needs none. Results take a twentieth of the links, and could be spared them only by running every mesh beyond the team, in time.
-Before there is a runway, both keepers take their backlog in the same order, and send about 20 GB twice. An order for each link was not tried there, since it changes every regime.
+Before there is a runway, both keepers take their backlog in the same order, and send about 20 GB twice.
 `two_keepers_whose_links_are_short_send_different_frames`, in crates/sim/tests/sim/keeping.rs, is expected to fail by that: 20 of 40 frames cross twice while 20 wait.
