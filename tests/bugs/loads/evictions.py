@@ -5,8 +5,9 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import re, sys, time, os, random, threading, json, collections, shutil
+import re, sys, time, os, random, threading, json, collections, shutil, bisect, functools, subprocess
 import lib
+from deletions import Gate
 from scale_kit import *
 
 seed, secs, modes = int(sys.argv[1]), int(sys.argv[2]), set(sys.argv[3:])
@@ -78,45 +79,9 @@ if "large" in modes:
         for k, v in idle_rovers(128 - len(nodes) + (0 if "grow" in modes else 2)).items()
     }
 net = Web(nodes, links, time_scale=400)
-net.boot()
-import subprocess
-
-STASH = lib.SCRATCH / "stash"
-STASH.mkdir()
-wds = {}
-HELPER = r"""
-import sys,os,ctypes,struct,select,time
-libc=ctypes.CDLL(None); ino=libc.inotify_init(); wds={}; c=0
-while True:
-    r=select.select([0,ino],[],[])[0]
-    if 0 in r:
-        t=os.read(0,65536).decode()
-        if not t: break
-        for l in t.splitlines(): tag,path=l.split(); wds[libc.inotify_add_watch(ino,path.encode(),0x3c0)]=(tag,path)
-    if ino in r:
-        buf=os.read(ino,1<<16); o=0; out=[]
-        while o<len(buf):
-            wd,mask,_,ln=struct.unpack_from("iIII",buf,o); fn=buf[o+16:o+16+ln].rstrip(b"\0").decode(); o+=16+ln
-            if wd not in wds or not fn: continue
-            c+=1
-            if mask&0x180:
-                try: os.link(wds[wd][1]+"/"+fn,f"{sys.argv[1]}/{c}")
-                except OSError: pass
-            out.append(f"{wds[wd][0]} {mask} {fn} {c} {time.time()}\n")
-        sys.stdout.write("".join(out)); sys.stdout.flush()
-"""
-helper = subprocess.Popen(
-    [sys.executable, "-c", HELPER, STASH],
-    stdin=subprocess.PIPE,
-    stdout=subprocess.PIPE,
-    text=True,
-)
-lib.atexit.register(helper.kill)
 lock = threading.RLock()
-files = {}
 size = {}
 maker = {}
-tails = {}
 released = set()
 ever = collections.defaultdict(set)
 ghosts = collections.defaultdict(set)
@@ -125,138 +90,101 @@ stats = collections.Counter()
 bad = []
 confirmed = set()
 excused = set()
-
-
-def watch(n):
-    tag = f"{n}@{time.time()}"
-    wds[tag] = n
-    helper.stdin.write(f"{tag} {net.data(n) / 'bytes'}\n")
-    helper.stdin.flush()
-    time.sleep(0.1)
-
-
+changed = set()
 ids = {}
-byname = collections.defaultdict(set)
-unknown = set()
+files = {}
+held = {}
 
 
 def rec(i, o):
     return b"CV%06d%08x" % (i, o)
 
 
-def ident(k):
-    f = files[k]
-    if f[1] is None:
-        m = re.search(rb"CV(\d{6})([0-9a-f]{8})", os.pread(f[0], 32, 0))
-        if m:
-            f[1] = ids[int(m[1])]
-            f.append(int(m[2], 16) - m.start())
-            f.append(int(m[1]))
-            byname[f[1]].add(k)
-            unknown.discard(k)
-    return f[1]
-
-
-def holders(d, deep=False):
-    for k in list(unknown):
-        if k in files:
-            ident(k)
-        else:
-            unknown.discard(k)
-    got = collections.defaultdict(set)
-    pts = [size[d] * j // 4 // 16 * 16 for j in range(4)] + [size[d] - 16]
-    for k in byname[d]:
-        if k in files and files[k][1] == d:
-            fd, _, base, i = files[k]
-            got[k[0]] |= {o for o in pts if o >= base and os.pread(fd, 16, o - base) == rec(i, o)}
-    for n in got:
-        if 0 < len(got[n]) < 5:  # a resumed transfer has its rest in a shared file
-            for k in [k for k in files if k[0] == n and (files[k][1] is None or files[k][2] > 0)]:
-                fd = files[k][0]
-                blob = os.pread(fd, os.fstat(fd).st_size, 0)
-                got[n] |= {o for o in pts if o not in got[n] and rec(i, o) in blob}
-    h = {n for n in got if len(got[n]) == 5}
-    ever[d] |= h
-    return h
-
-
-def monitor():
-    for line in helper.stdout:
-        with lock:
-            wd, mask, fn, c, at = line.split()
-            mask = int(mask)
-            n = wds.get(wd)
-            if n is None or not fn:
-                continue
-            k = (n, fn)
-            if mask & 0x180:
-                try:
-                    files[k] = [os.open(STASH / c, os.O_RDONLY), None]
-                    unknown.add(k)
-                    os.unlink(STASH / c)
-                except OSError:
-                    stats["missed"] += 1
-            elif k in files:
-                d = ident(k)
-                d and holders(d)
-                os.close(files.pop(k)[0])
-                if not d or d not in confirmed or n not in ever[d]:
-                    continue
-                others = holders(d)
-                if n in others:
-                    continue
-                role = net.specs[n]["role"]
-                if d in released:
-                    stats["del released " + role] += 1
-                    if n.startswith("rover") and n not in changed and len(ever[d] - {n}) < 2 and n == maker[d]:
-                        bad.append(("released, unacked", d, n, ever[d]))
-                        say(bad[-1])
-                else:
-                    stats["del " + role] += 1
-                    if len(others | ghosts[d] - {n}) < 2:
-                        late = {
-                            k[0]: round(os.fstat(files[k][0]).st_mtime - float(at), 3)
-                            for k in byname[d]
-                            if k in files and files[k][1] == d and os.fstat(files[k][0]).st_blocks < 64
-                        }
-                        say(
-                            "suspect",
-                            d,
-                            n,
-                            "others",
-                            others,
-                            "files",
-                            [
-                                (
-                                    k[0],
-                                    files[k][2],
-                                    os.fstat(files[k][0]).st_size,
-                                    os.fstat(files[k][0]).st_nlink,
-                                )
-                                for k in byname[d]
-                                if k in files and files[k][1] == d
-                            ],
-                            "size",
-                            size[d],
-                            "lag",
-                            round(time.time() - float(at), 2),
-                            "emptied after",
-                            late,
-                        )
-                        others |= {m for m, t in late.items() if t > 0 and m in ever[d]}
-                    if len(others | ghosts[d] - {n}) < 2:
-                        if n != maker[d] and ever[d] <= {n, maker[d]}:
-                            stats["unsaved partial"] += 1
-                        else:
-                            bad.append(("deleted", d, n, "left", others, "ever", set(ever[d])))
-                            say(bad[-1])
-
-
-changed = set()
 TEMPLATE = b"".join(rec(0, o * 16) for o in range(95000))
-for n in net.names:
-    watch(n)
-threading.Thread(target=monitor, daemon=True).start()
+RECORD = re.compile(rb"CV(\d{6})([0-9a-f]{8})")
+
+
+def content(i, length):
+    return TEMPLATE[:length].replace(b"CV000000", b"CV%06d" % i)
+
+
+def stretches(blob):
+    """Each part of a dataset that these bytes have: its name, and where the part begins and ends in it."""
+    at = 0
+    while m := RECORD.search(blob, at):
+        d, begin = ids[int(m[1])], int(m[2], 16)
+        rest = content(int(m[1]), size[d])[begin:]
+        differs = lambda length: not blob.startswith(rest[:length], m.start())
+        length = bisect.bisect(range(len(rest) + 1), False, key=differs) - 1 if differs(len(rest)) else len(rest)
+        yield d, begin, begin + length
+        at = m.start() + max(length - 15, 16)
+
+
+def datasets_on(n):
+    """Those of which the disk has every byte. A resumed transfer lies in several files, and may split a record."""
+    parts, known = collections.defaultdict(list), files.get(n, {})
+    files[n] = {}
+    for entry in os.scandir(net.data(n) / "bytes") if (net.data(n) / "bytes").exists() else []:
+        try:
+            s = entry.stat()
+            key = entry.name, s.st_size, s.st_mtime_ns, s.st_blocks
+            files[n][key] = known[key] if key in known else list(stretches(Path(entry.path).read_bytes()))
+        except FileNotFoundError:
+            continue
+        for d, begin, end in files[n][key]:
+            parts[d].append((begin, end))
+    reach = lambda spans: functools.reduce(lambda at, it: max(at, it[1]) if it[0] < at + 16 else at, sorted(spans), 0)
+    return {d for d, spans in parts.items() if reach(spans) > size[d] - 16}
+
+
+def holders(d):
+    return {n for n in held if d in held[n]}
+
+
+def look():
+    """Judges what has left a disk since the last look, by what the others had both then and now."""
+    before = dict(held)
+    held.update({n: datasets_on(n) for n in list(net.names) if n not in dead})
+    for n, had in before.items():
+        for d in (had - held[n]) & confirmed:
+            judge(d, n, {m for m in holders(d) if d in before.get(m, ())})
+    for n, has in held.items():
+        for d in has - before.get(n, set()):
+            ever[d].add(n)
+
+
+def judge(d, n, others):
+    role = net.specs[n]["role"]
+    if d in released:
+        stats["del released " + role] += 1
+        if n.startswith("rover") and n not in changed and len(ever[d] - {n}) < 2 and n == maker[d]:
+            bad.append(("released, unacked", d, n, ever[d]))
+            say(bad[-1])
+        return
+    stats["del " + role] += 1
+    if len(others | ghosts[d] - {n}) >= 2:
+        return
+    if n != maker[d] and ever[d] <= {n, maker[d]}:
+        stats["unsaved partial"] += 1
+        say("unsaved partial", d, n, "killed at", killed.get(n))
+    else:
+        bad.append(("deleted", d, n, "left", others, "ever", set(ever[d])))
+        say(bad[-1], "killed at", killed)
+
+
+def launch(*names):
+    for n in names:
+        with open(net.dir / f"{n}.log", "a") as log:
+            command = gate.command(lib.CORVID, "node", net.home(n))
+            net.processes[n] = subprocess.Popen(
+                command, cwd=net.dir, env=lib._environment(), stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+
+killed = {}
+gate = Gate(lib.SCRATCH, lock, look)
+net.launch = launch
+net.boot()
 
 
 def live():
@@ -275,10 +203,9 @@ def burst(rnd):
             with lock:
                 j = len(ids)
                 ids[j] = d
-            data = TEMPLATE[: N * 16].replace(b"CV000000", b"CV%06d" % j)
+            data = content(j, N * 16)
             with lock:
                 size[d] = len(data)
-                tails[d] = data[-32:]
                 maker[d] = r
             bar.wait()
             st, _b = net.call(r, "PUT", "/v1/data", data, name=d, priority=random.choice([2, 5, 5, 9]))
@@ -298,6 +225,7 @@ def usable():
 
 def census():
     with lock:
+        look()
         h = collections.defaultdict(set)
         for d in confirmed - released:
             h[d] = holders(d)
@@ -362,6 +290,7 @@ while time.time() - T0 < secs:
         time.sleep(R.random() * 0.2)
         vs = R.sample(live(), 3)
         net.kill(*vs)
+        killed |= dict.fromkeys(vs, round(time.time() - T0, 1))
         net.boot(*vs)
     [t.join() for t in ts]
     time.sleep(R.uniform(0.2, 1.5))
@@ -386,7 +315,6 @@ while time.time() - T0 < secs:
             r = net.sign({n: spare.pop(n)[0]})
             if r.code == 0:
                 net.boot(n)
-                watch(n)
         elif op == "storage":
             r = net.sign({n: f"{R.choice([16, 24, 40, 80])} MB"})
         else:
@@ -408,11 +336,8 @@ while time.time() - T0 < secs:
                     ghosts[d].add(n)
                     if d not in saved:
                         excused.add(d)
-            for wd in [w for w in wds if wds[w] == n]:
-                del wds[wd]
-            for k in [k for k in files if k[0] == n]:
-                os.close(files.pop(k)[0])
-        shutil.rmtree(net.data(n))
+            del held[n]
+            shutil.rmtree(net.data(n))
         say("retire" if retire else "wipe", n)
         if retire:
             dead.add(n)
@@ -420,13 +345,13 @@ while time.time() - T0 < secs:
         else:
             net.only([], wait=False)
             net.boot(n)
-            watch(n)
         may_lose = settle("after loss of " + n, 25)
 settle("end")
-wds.clear()
 for n in net.names:
     l = [x for x in net.log(n).splitlines() if "panic" in x or '"ERROR"' in x.upper()]
     if l:
         say(n, len(l), l[0][:300])
+if not any(it.startswith("del") for it in stats):
+    lib.broken("no deletion was seen")
 say(rnd, "rounds", dict(stats))
 lib.verdict(not bad and not stats["unsettled"], f"{len(bad)} violations")

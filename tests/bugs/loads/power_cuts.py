@@ -9,7 +9,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 import programs_lib
 
 programs_lib.enter_mount_namespace()
-import os, sys, time, lib, random, threading, hashlib, operator_lib as op
+import json, os, sys, time, lib, random, threading, hashlib, operator_lib as op
 from post_kit import *
 
 seed, secs, kind = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
@@ -199,6 +199,11 @@ time.sleep(15)
 
 
 def undone():
+    """A home that had no room has deleted its copies of results that two others keep, so it must fetch them."""
+    for n in N:
+        s.call(
+            n, "POST", "/v1/data/fetch", json.dumps({"names": ["out/" + p for p in plans if plans[p][0] == n]}).encode()
+        )
     return [p for p, (x, name) in plans.items() if s.call(x, "GET", "/v1/data", name="out/" + p)[0] != 200]
 
 
