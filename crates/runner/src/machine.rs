@@ -3,7 +3,7 @@
 //! Each function takes the folder that holds `proc` and `sys`.
 
 use std::cell::Cell;
-use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, process};
@@ -76,8 +76,7 @@ pub struct RefusedForks {
 
 impl RefusedForks {
     /// Gives the count before a try, since which the node may have been moved.
-    pub fn note(&mut self, root: &Path) -> u64 {
-        let membership = first_page(&root.join("proc/self/cgroup"));
+    pub fn note(&mut self, root: &Path, membership: Option<String>) -> u64 {
         if self.membership != membership {
             (self.membership, self.groups) = (membership, own_groups(root, "pids"));
         }
@@ -110,9 +109,10 @@ pub fn most_threads(root: &Path) -> u64 {
 }
 
 /// Whether the threads of all users, in every namespace, could reach that number between two checks.
-pub fn is_near(most_threads: u64, root: &Path) -> bool {
+/// It takes the text of `/proc/loadavg`.
+pub fn is_near(most_threads: u64, load: Option<String>) -> bool {
     let count = |line: &str| line.split_once('/')?.1.split(' ').next()?.parse::<u64>().ok();
-    let threads = first_page(&root.join("proc/loadavg")).and_then(|it| count(&it));
+    let threads = load.and_then(|it| count(&it));
     threads.unwrap_or(0) + SPARE_THREADS > most_threads
 }
 
@@ -153,9 +153,9 @@ fn holds_us(group: &Path) -> bool {
 }
 
 /// The start of a file of the kernel's, which makes its text anew for each call that reads it.
-pub fn first_page(file: &Path) -> Option<String> {
+pub fn first_page(file: &fs::File) -> Option<String> {
     let mut page = [0; 4 << 10];
-    let length = fs::File::open(file).ok()?.read(&mut page).ok()?;
+    let length = file.read_at(&mut page, 0).ok()?;
     Some(String::from_utf8_lossy(&page[..length]).into_owned())
 }
 
@@ -165,6 +165,7 @@ fn figure(file: &Path, key: &str) -> Option<u64> {
         text.lines().find_map(|it| it.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
     };
     // The page may end within a line.
-    let early = first_page(file)?.rsplit_once('\n').and_then(|(lines, _)| find(lines));
+    let page = first_page(&fs::File::open(file).ok()?)?;
+    let early = page.rsplit_once('\n').and_then(|(lines, _)| find(lines));
     early.or_else(|| find(&fs::read_to_string(file).ok()?))
 }

@@ -19,8 +19,8 @@ use rustix::process::{
     kill_process_group, wait, waitid, waitpid,
 };
 
+use super::readings::Readings;
 use super::sys;
-use crate::machine;
 
 thread_local! {
     /// The warden's own helpers, which are no part of the task.
@@ -99,9 +99,9 @@ impl Census {
 }
 
 /// Whether the task's first process, which has ended, is known to have left no other.
-pub fn has_left_nothing(leader: Pid) -> bool {
+pub fn has_left_nothing(leader: Pid, readings: &Readings) -> bool {
     // Its children have become the warden's.
-    let listed = machine::first_page("/proc/thread-self/children".as_ref());
+    let listed = readings.children.now();
     let is_helper = |it: &Pid| LEFT_OUT.with_borrow(|helpers| helpers.contains(it));
     listed.is_some_and(|children| {
         children
@@ -113,9 +113,8 @@ pub fn has_left_nothing(leader: Pid) -> bool {
 }
 
 /// Whether the task, which is over, is known never to have had another process or thread.
-pub fn was_alone(leader: Pid) -> bool {
-    // The last id that was given out in this PID namespace.
-    let last = || machine::first_page("/proc/sys/kernel/ns_last_pid".as_ref());
+pub fn was_alone(leader: Pid, readings: &Readings) -> bool {
+    let last = || readings.last_id.now();
     getpid().is_init() && last().is_some_and(|last| parse_pid(last.trim_end()) == Some(leader))
 }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{env, iter};
 
 use rustix::fs::{Dir, Mode, OFlags};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use super::{Fault, attributes, joins, namespaces};
 use crate::protocol::{DATA, INPUTS, MADE};
@@ -25,6 +26,9 @@ const ROOT_MODE: u32 = 0o700;
 pub const OUT: &str = "../out";
 /// The task's standard output.
 pub const WRITTEN: &str = "../out/output";
+/// The folders in `run`, besides `work`.
+const BESIDE_WORK: [&str; 4] = [INPUTS, DATA, MADE, OUT];
+const FURNISHED: u64 = BESIDE_WORK.len() as u64 + 1;
 
 pub struct Folder {
     root: PathBuf,
@@ -33,12 +37,19 @@ pub struct Folder {
     /// What its folders take there.
     bare_bytes: u64,
     has_mounts: bool,
+    /// Whether it has mounts, and no mode closes a file of its own to the warden.
+    is_privileged: bool,
 }
 
 impl Folder {
     pub fn enter(root: PathBuf) -> io::Result<Self> {
-        let folder =
-            Self { root: root.canonicalize()?, in_memory: false, bare_bytes: 0, has_mounts: false };
+        let folder = Self {
+            root: root.canonicalize()?,
+            in_memory: false,
+            bare_bytes: 0,
+            has_mounts: false,
+            is_privileged: false,
+        };
         env::set_current_dir(folder.work()).map(|()| folder)
     }
 
@@ -49,6 +60,7 @@ impl Folder {
     /// The warden now has mounts of its own, among which this leads to the same folder.
     pub fn reenter(&mut self, root: PathBuf) -> io::Result<()> {
         (self.root, self.has_mounts) = (root, true);
+        self.is_privileged = capabilities(None)?.effective.contains(CapabilitySet::DAC_OVERRIDE);
         env::set_current_dir(self.work())
     }
 
@@ -101,9 +113,26 @@ impl Folder {
         }
     }
 
+    /// The size of the file, if the count of inodes shows that the run's folder has gained nothing else
+    /// but so many links of the warden's.
+    pub fn lone_size(&self, file: &Path, links: u64) -> Option<u64> {
+        let files = self.in_memory.then(|| namespaces::usage("..".as_ref()))?.ok()?.files;
+        let file = (files == FURNISHED + links + 1).then(|| file.symlink_metadata())?.ok()?;
+        (file.is_file() && file.nlink() == 1).then_some(file.len())
+    }
+
     /// A task can change the attributes of the runner's folder, its slot's, and those in that.
+    /// Those that cannot be in the warden's way are left to [`Self::clear`].
     pub fn unlock(&self) -> io::Result<()> {
         self.root.parent().map_or(Ok(()), unlock)?;
+        if self.overrides_modes() { Ok(()) } else { self.reset() }
+    }
+
+    fn overrides_modes(&self) -> bool {
+        self.in_memory && self.is_privileged
+    }
+
+    fn reset(&self) -> io::Result<()> {
         attributes::reset(&self.root, ROOT_MODE)?;
         reset(&self.run())?;
         reset(&self.work())?;
@@ -114,6 +143,9 @@ impl Folder {
 
     /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.
     pub fn clear(&self) -> io::Result<()> {
+        if self.overrides_modes() {
+            self.reset()?;
+        }
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
         fs::remove_file(joins::BESIDE).or_else(ignore_missing)?;
         empty(Path::new(MADE))?;
@@ -132,7 +164,7 @@ pub fn furnish_slot(root: &Path) -> io::Result<()> {
 fn furnish(run: &Path) -> io::Result<()> {
     let work = run.join("work");
     make(&work)?;
-    [INPUTS, DATA, MADE, OUT].into_iter().try_for_each(|it| make(&work.join(it)))
+    BESIDE_WORK.into_iter().try_for_each(|it| make(&work.join(it)))
 }
 
 fn make(folder: &Path) -> io::Result<()> {
@@ -160,17 +192,21 @@ pub fn ignore_missing(error: io::Error) -> io::Result<()> {
     if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
 }
 
-/// Whether the files that the task has made, and others of these sizes, together exceed `limit_bytes`.
-pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
-    let mut used: u64 = 0;
+/// The size of each entry in `work` and `made`, and `None` for a folder whose path is too long to list it.
+pub fn sizes_of_made() -> impl Iterator<Item = Option<u64>> {
     let named = names_in_work().flat_map(|it| Some((it.symlink_metadata().ok()?, it)));
     let work = named.flat_map(|(metadata, path)| {
         let inner = metadata.is_dir().then(|| entries(&path)).into_iter().flatten();
         iter::once(Some((path, metadata))).chain(inner.map(|it| it.map(|it| (it.0.path(), it.1))))
     });
     let work = work.filter(|it| it.as_ref().is_none_or(|it| !joins::link().starts_with(&it.0)));
-    let entries = work.map(|entry| entry.map(|it| it.1)).chain(walk(Path::new(MADE)));
-    for size in others.map(Some).chain(entries.map(size_of_entry)) {
+    work.map(|entry| entry.map(|it| it.1)).chain(walk(Path::new(MADE))).map(size_of_entry)
+}
+
+/// Whether entries of these sizes together exceed `limit_bytes`.
+pub fn exceeds(limit_bytes: u64, sizes: impl Iterator<Item = Option<u64>>) -> Result<bool, Fault> {
+    let mut used: u64 = 0;
+    for size in sizes {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
         if used - ENTRY_BYTES > limit_bytes {

@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::fs::{Mode, OFlags, ResolveFlags, Stat, fstat, open, openat2, stat};
 
 use crate::mounts::Mounts;
 
@@ -15,6 +18,8 @@ use crate::mounts::Mounts;
 pub const MAX_LINKS: usize = 40;
 /// Two changes that are further apart have different times on any file system.
 const SETTLED_SECONDS: u64 = 3;
+/// For each of a warden's sandboxes. All its descriptors must stay below that of the anchor.
+const MOST_HELD: usize = 40;
 
 pub struct Lookups {
     mounts: Option<Mounts>,
@@ -22,6 +27,7 @@ pub struct Lookups {
 }
 
 struct Folder {
+    held: Option<OwnedFd>,
     /// From before any of its names were looked at.
     changed: Option<Time>,
     /// By their whole paths.
@@ -86,21 +92,46 @@ impl Lookups {
     }
 
     fn folder(&mut self, path: &Path) -> &mut Folder {
-        let new = || Folder { changed: settled_time(path), names: BTreeMap::new(), listing: None };
+        let new = || {
+            let changed = settled_time(UNIX_EPOCH.elapsed().ok(), stat(path).ok());
+            Folder { held: None, changed, names: BTreeMap::new(), listing: None }
+        };
         self.folders.entry(path.to_owned()).or_insert_with(new)
+    }
+
+    /// Keeps folders open, so that a look at one need not walk its path. Its parent vouches for that.
+    /// Only those on the root's mount, since a folder that is open keeps its disk from being unmounted.
+    pub fn hold_folders(&mut self) {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let Ok(root) = open("/", flags, Mode::empty()) else { return };
+        let hold = |path: &Path| {
+            let within = Path::new(".").join(path.strip_prefix("/").ok()?);
+            let folder =
+                openat2(&root, within, flags, Mode::empty(), ResolveFlags::NO_XDEV).ok()?;
+            let known = path.parent().map(|it| self.folders.get(it)?.names.get(path)?.as_ref());
+            let found = fstat(&folder).ok().map(|it| Target::Inode(it.st_dev, it.st_ino));
+            known.is_none_or(|known| known.is_some() && known == found.as_ref()).then_some(folder)
+        };
+        let held = Vec::from_iter(self.folders.keys().map(|it| hold(it)).scan(0, |count, it| {
+            *count += usize::from(it.is_some());
+            (*count <= MOST_HELD).then_some(it)
+        }));
+        self.folders.values_mut().zip(held).for_each(|(folder, held)| folder.held = held);
     }
 
     /// Whether each would give the same answer now. After one `false`, it can no longer tell.
     pub fn still_hold(&mut self) -> bool {
+        let now = UNIX_EPOCH.elapsed().ok();
         self.mounts.as_ref().is_some_and(|it| !it.have_changed())
-            && self.folders.iter_mut().all(|(path, folder)| folder.is_as_it_was(path))
+            && self.folders.iter_mut().all(|(path, folder)| folder.is_as_it_was(path, now))
     }
 }
 
 impl Folder {
-    fn is_as_it_was(&mut self, path: &Path) -> bool {
-        if self.names.len() > 1 || self.listing.is_some() {
-            let before = std::mem::replace(&mut self.changed, settled_time(path));
+    fn is_as_it_was(&mut self, path: &Path, now: Option<Duration>) -> bool {
+        if self.names.len() > 1 || self.listing.is_some() || self.held.is_some() {
+            let found = self.held.as_ref().map_or_else(|| stat(path), fstat);
+            let before = std::mem::replace(&mut self.changed, settled_time(now, found.ok()));
             if before.is_some() && before == self.changed {
                 return true;
             }
@@ -110,11 +141,11 @@ impl Folder {
     }
 }
 
-/// When the folder last changed, unless another change now could leave that the same.
-fn settled_time(folder: &Path) -> Option<Time> {
-    let (now, folder) = (UNIX_EPOCH.elapsed().ok()?, fs::metadata(folder).ok()?);
-    let is_settled = folder.ctime().abs_diff(now.as_secs() as i64) > SETTLED_SECONDS;
-    is_settled.then(|| (folder.ctime(), folder.ctime_nsec()))
+/// When the folder last changed, unless another change could leave that the same. The time is from before the look.
+fn settled_time(now: Option<Duration>, folder: Option<Stat>) -> Option<Time> {
+    let (now, folder) = now.zip(folder)?;
+    let is_settled = folder.st_ctime.abs_diff(now.as_secs() as _) > SETTLED_SECONDS as _;
+    is_settled.then_some((folder.st_ctime as _, folder.st_ctime_nsec as _))
 }
 
 fn target(path: &Path) -> Option<Target> {

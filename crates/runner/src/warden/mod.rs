@@ -27,6 +27,7 @@ mod processors;
 mod program;
 mod progress;
 mod read_only;
+mod readings;
 mod refusals;
 mod room;
 mod sandbox;
@@ -70,6 +71,7 @@ use self::processors::Processors;
 pub use self::program::find as find_program;
 use self::progress::Progress;
 use self::read_only::ReadOnly;
+use self::readings::Readings;
 use self::room::Counter;
 use self::sandbox::{Granted, Sandbox};
 pub use self::sandbox::{available as landlock_available, installed_files};
@@ -145,6 +147,7 @@ struct Warden {
     size: Size,
     /// The machine's own `/proc/stat`, which `size` covers.
     counts: Option<File>,
+    readings: Readings,
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
     lasting: Lasting,
@@ -175,6 +178,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         shared: SharedFolders::default(),
         size: Size::default(),
         counts: None,
+        readings: Readings::default(),
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
         lasting: Lasting::default(),
@@ -210,7 +214,7 @@ impl Warden {
             [SET_UP] => {
                 let (is_sandboxed, machine): (bool, PathBuf) = self.receive_frame()?;
                 self.set_up(is_sandboxed, &machine)?;
-                let is_crowded = machine::is_near(self.most_threads, &machine);
+                let is_crowded = machine::is_near(self.most_threads, self.readings.load.now());
                 let doubt = self.doubt.or(self.sentry.as_ref().err().copied());
                 let doubt = doubt.or(is_crowded.then_some(Doubt::FewProcesses));
                 return self.node.write_all(&protocol::encode(&doubt)?);
@@ -314,6 +318,7 @@ impl Warden {
             self.sandbox.confine(has_loopback, || *self.can_hold_calls)?;
         }
         self.counts = File::open(machine.join("proc/stat")).ok();
+        self.readings = Readings::open(machine);
         self.kills.note(machine);
         self.doubt = Doubt::first_of([
             (!is_sandboxed, Doubt::NoSandbox),
@@ -569,7 +574,8 @@ impl Warden {
             tripwire = openings::tripwire(places.held()).map_err(io::Error::other)?;
             launch.tripwire = Some(&tripwire);
         }
-        let forks = (!order.checks_writes).then(|| self.forks.note(&order.machine));
+        let forks = (!order.checks_writes)
+            .then(|| self.forks.note(&order.machine, self.readings.cgroups.now()));
         let keeper = self.keeper.as_ref().filter(|_| !order.suspendable);
         keeper.map(Keeper::forget_pauses);
         let begin = || Outsiders::begin(self.sentry.as_ref().map_err(|it| *it), order);

@@ -56,7 +56,7 @@ const HARDWARE: [&str; 5] = ["/sys/bus", "/sys/class", "/sys/dev", "/sys/devices
 /// The search for secrets among the settings counts for this many times as long as it took.
 const SEARCH_SHARE: u32 = 200;
 
-/// Each takes two descriptors, and keeps a program that was replaced on the disk.
+/// Each takes some descriptors, and keeps a program that was replaced on the disk.
 const MOST_KEPT: usize = 8;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -208,6 +208,7 @@ impl Sandbox {
                 let settings = settings.map(|it| it.0.clone()).unwrap_or_default();
                 let (mut lookups, mut granted) = (Lookups::begin(), Granted::default());
                 let ruleset = build_ruleset(&grants, settings, &mut lookups, &mut granted);
+                lookups.hold_folders();
                 let (ruleset, lookups) = (Some(ruleset.map_err(io::Error::other)?), Some(lookups));
                 Granted { sockets: self.sockets, ruleset, lookups: lookups.into(), ..granted }
             }

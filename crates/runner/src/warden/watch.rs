@@ -23,7 +23,7 @@ use super::processors::Processors;
 use super::progress::Progress;
 use super::sandbox::{self, Granted};
 use super::stdout::Stdout;
-use super::{Fault, Try, Warden, family, folder, heaps, memory, open, openings};
+use super::{Fault, Try, Warden, family, folder, heaps, memory, open, openings, output};
 use crate::Doubt;
 use crate::machine;
 use crate::protocol::{Order, PROGRESSED, RESUME, SUSPEND};
@@ -121,8 +121,11 @@ impl Watch<'_, '_> {
         self.check_folder(&[])?;
         self.check_memory(self.shared_bytes()?)?;
         // A lone process that ended well was not killed, which spares the costly count of kills.
-        let is_whole =
-            || !self.places.has_disk() && status.success() && family::was_alone(self.leader);
+        let is_whole = || {
+            !self.places.has_disk()
+                && status.success()
+                && family::was_alone(self.leader, &self.warden.readings)
+        };
         if self.order.limits.patrol && !is_whole() {
             self.check_machine(&[])?;
         }
@@ -214,7 +217,7 @@ impl Watch<'_, '_> {
                 if !limits.patrol || status.and_then(|it| it.exit_status()) != Some(0) {
                     return Ok(());
                 }
-                self.is_gone = family::has_left_nothing(self.leader);
+                self.is_gone = family::has_left_nothing(self.leader, &self.warden.readings);
                 if self.is_gone {
                     return Ok(());
                 }
@@ -395,7 +398,7 @@ impl Watch<'_, '_> {
     fn check_outsiders(&mut self, family: &[Process]) -> Result<(), Fault> {
         let Some(outsiders) = &mut self.outsiders else { return Ok(()) };
         // Such a refusal takes no process id, so it can be that of a task that seems to have been alone.
-        if machine::is_near(self.warden.most_threads, &self.order.machine) {
+        if machine::is_near(self.warden.most_threads, self.warden.readings.load.now()) {
             self.doubt = Some(Doubt::FewProcesses);
         }
         outsiders.check(family, self.leader, &mut self.places)
@@ -517,8 +520,11 @@ impl Watch<'_, '_> {
         let most = self.order.limits.output_bytes;
         let added =
             self.order.limits.patrol.then(|| self.warden.inputs.additions()).into_iter().flatten();
-        let others = unnamed.map(|file| file.len()).chain(printed).chain(added);
-        let is_exceeded = folder::exceeds(most, others)?;
+        let links = u64::from(self.order.bundle.is_some());
+        let lone = self.warden.folder.lone_size(&output::path(self.order), links);
+        let known = unnamed.map(|file| file.len()).chain(printed.or(lone)).chain(added);
+        let listed = lone.is_none().then(folder::sizes_of_made).into_iter().flatten();
+        let is_exceeded = folder::exceeds(most, known.map(Some).chain(listed))?;
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 

@@ -303,6 +303,8 @@ fn main() -> ExitCode {
             access_follows_a_change_to_a_folder_that_had_long_been_quiet,
             the_shared_folders_are_as_new_after_any_task,
             the_warden_that_tells_of_doubts_makes_the_first_run,
+            small_inputs_are_made_once_and_listed_in_order,
+            a_tiny_run_makes_no_call_that_the_last_has_answered,
             a_run_needs_no_filter_of_its_own_where_connections_are_judged,
             kinds_that_take_turns_keep_their_sandboxes,
             nothing_that_a_task_sets_on_its_folders_reaches_the_next,
@@ -378,9 +380,10 @@ fn main() -> ExitCode {
             a_32_bit_program_runs_under_the_same_rules,
         ],
     };
-    // CI runs those too, but a developer may lack their runtimes.
+    // CI runs those too, but a developer may lack their runtimes, or strace.
     let marked = |trial: Trial| {
-        let needs_more = trial.name().contains("java_and_node");
+        let needs_more =
+            ["java_and_node", "makes_no_call"].iter().any(|it| trial.name().contains(it));
         trial.with_ignored_flag(needs_more)
     };
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().map(marked).collect())
