@@ -17,7 +17,7 @@ use corvid_core::ids::{JobId, PackId};
 use corvid_core::io::screen::Question;
 use corvid_core::io::{Event, Job, Yield};
 use corvid_core::pack::{EMPTY_RESULT, Extent};
-use corvid_runner::{Checkpoint, Content, Input, Outcome, Output, Runner};
+use corvid_runner::{Checkpoint, Content, Draft, Input, Installed, Outcome, Output, Runner};
 use corvid_store::{CHUNK_BYTES, Items, StagedBytes, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -109,8 +109,9 @@ struct Reins {
     /// As they were when the node made the job.
     kinds: Kinds,
     logs: Arc<GoodLogs>,
-    /// If it was taken while the job waited for its slot.
+    /// If they were made while the job waited for its slot.
     baseline: Option<Baseline>,
+    draft: Option<Draft>,
 }
 
 impl Jobs {
@@ -139,6 +140,7 @@ impl Jobs {
             kinds: self.handle.kinds(),
             logs: self.logs.clone(),
             baseline: None,
+            draft: None,
         };
         self.running.insert(job.id, Running { _stop, suspended, taken, cores });
         // Taken before the node's next step, so that no eviction can take an input away.
@@ -155,16 +157,23 @@ impl Jobs {
                         () = tokio::time::sleep(SLOT_PATIENCE) => false,
                     }
             };
-            // So the slot need not stand still for the look at the program.
+            // So the slot need not stand still for the look at the program, or for its order.
             let ahead = async {
                 let Kinds { fleet, programs } = &reins.kinds;
                 let kind = fleet.kinds.get(&job.kind).filter(|_| must_wait)?;
-                Guarded::new(programs, &job.kind, kind).baseline().await.ok()
+                let baseline = Guarded::new(programs, &job.kind, kind).baseline().await.ok()?;
+                // A screen can change the job, and a checkpoint is bound to the files as they are at the start.
+                if job.screen.is_some() || kind.keeps_checkpoints() {
+                    return Some((baseline, None));
+                }
+                let draft =
+                    runner.draft(&job, Installed { kind, bundle: baseline.bundle.clone() }).await;
+                Some((baseline, Some(draft)))
             };
-            let (true, baseline) = tokio::join!(biased; in_turn, ahead) else {
+            let (true, early) = tokio::join!(biased; in_turn, ahead) else {
                 return handle.tell(Event::Aborted(job.id));
             };
-            reins.baseline = baseline;
+            (reins.baseline, reins.draft) = early.map_or((None, None), |it| (Some(it.0), it.1));
             let ended = async { screen_and_run(&handle, &runner, &job, items?, reins).await }.await;
             let counters = handle.counters();
             match &ended {
@@ -284,7 +293,7 @@ async fn run(
     runner: &Runner,
     job: &Job,
     items: Items,
-    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, logs, baseline }: Reins,
+    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, logs, baseline, draft }: Reins,
 ) -> Result<Event, JobError> {
     let kind = fleet.kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
@@ -293,7 +302,10 @@ async fn run(
         Some(early) => early,
         None => guarded.baseline().await?,
     };
-    let program = corvid_runner::Installed { kind, bundle: baseline.bundle.clone() };
+    let draft = match draft {
+        Some(early) => early,
+        None => runner.draft(job, Installed { kind, bundle: baseline.bundle.clone() }).await,
+    };
     let (has_progressed, progress, mut has_rotted) = (AtomicBool::new(false), Notify::new(), false);
     // Rot can pass, as in a page of memory, and a checkpoint would outlast it.
     let until_rotted = async {
@@ -318,9 +330,8 @@ async fn run(
         // Until that is committed, a power cut would count against the task.
         handle.checkpoint();
     };
-    let mut outcome = runner
-        .run_suspendably(job, program, inputs(job, items)?, stop, suspended, progressed)
-        .await;
+    let mut outcome =
+        runner.run_draft(job, draft, inputs(job, items)?, stop, suspended, progressed).await;
     taken.lock().take();
     // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
     tokio::task::yield_now().await;

@@ -8,7 +8,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use corvid_kinds::synthetic::{End, Run, World, boot_ns};
-use corvid_protocol::fleet::Kind;
 use corvid_protocol::io::Job;
 use tokio::sync::watch;
 
@@ -24,8 +23,8 @@ pub struct Pace<'a> {
 
 impl<'a> Pace<'a> {
     /// `None` outside a rehearsal, and for a synthetic task, which paces itself.
-    pub fn begin(job: &Job, kind: &Kind, settings: &'a Settings) -> io::Result<Option<Self>> {
-        let Some(folder) = settings.world.as_deref().filter(|_| kind.command.is_some()) else {
+    pub fn begin(job: &Job, is_command: bool, settings: &'a Settings) -> io::Result<Option<Self>> {
+        let Some(folder) = settings.world.as_deref().filter(|_| is_command) else {
             return Ok(None);
         };
         let world = World::read(folder)?;
