@@ -106,6 +106,7 @@ struct Reins {
     stopped: oneshot::Receiver<()>,
     suspended: watch::Receiver<bool>,
     taken: Taken,
+    expected: Arc<()>,
     /// As they were when the node made the job.
     kinds: Kinds,
     logs: Arc<GoodLogs>,
@@ -137,6 +138,7 @@ impl Jobs {
             stopped,
             suspended: suspended.subscribe(),
             taken: taken.clone(),
+            expected: self.handle.0.syncing.expect_output(),
             kinds: self.handle.kinds(),
             logs: self.logs.clone(),
             baseline: None,
@@ -293,8 +295,10 @@ async fn run(
     runner: &Runner,
     job: &Job,
     items: Items,
-    Reins { stopped, suspended, taken, kinds: Kinds { fleet, programs }, logs, baseline, draft }: Reins,
+    reins: Reins,
 ) -> Result<Event, JobError> {
+    let Reins { stopped, suspended, taken, expected, kinds, logs, baseline, draft } = reins;
+    let Kinds { fleet, programs } = kinds;
     let kind = fleet.kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
     let guarded = Guarded::new(&programs, &job.kind, kind);
@@ -332,7 +336,7 @@ async fn run(
     };
     let mut outcome =
         runner.run_draft(job, draft, inputs(job, items)?, stop, suspended, progressed).await;
-    taken.lock().take();
+    drop((taken.lock().take(), expected));
     // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
     tokio::task::yield_now().await;
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));

@@ -3,6 +3,7 @@
 //! Whoever brings the bytes waits here: a put, a transfer or a job. That is also what holds bulk
 //! intake back when the disk is slow. Any other pass over a large item takes its turns here too.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use corvid_core::io::{Event, Job};
@@ -33,6 +34,8 @@ pub struct Syncing {
     large: Semaphore,
     passes: Semaphore,
     outputs: Semaphore,
+    /// Each job that has yet to end shares it.
+    expected: Arc<()>,
     /// When the commit that is under way began.
     commit: watch::Sender<Option<Instant>>,
 }
@@ -54,12 +57,23 @@ impl Default for Syncing {
     fn default() -> Self {
         let [large, passes, outputs] = [LARGE_SYNCS, PASSES, WAITING_OUTPUTS].map(Semaphore::new);
         let commit = watch::Sender::new(None);
-        let (small, small_is_due) = Default::default();
-        Self { small, small_is_due, large, passes, outputs, commit }
+        let (small, small_is_due, expected) = Default::default();
+        Self { small, small_is_due, large, passes, outputs, expected, commit }
     }
 }
 
 impl Syncing {
+    /// A job keeps this until its program has ended.
+    pub fn expect_output(&self) -> Arc<()> {
+        self.expected.clone()
+    }
+
+    /// A job that was handed over ahead shows that the slots have other work meanwhile, unless it was the last.
+    fn patience(&self, was_ahead: bool) -> Duration {
+        let more_will_come = was_ahead && Arc::strong_count(&self.expected) > 1;
+        if more_will_come { OUTPUT_PATIENCE } else { Duration::ZERO }
+    }
+
     pub fn note_commit(&self, began: Option<Instant>) {
         self.commit.send_replace(began);
     }
@@ -121,8 +135,7 @@ impl Handle {
     ) -> Result<()> {
         let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
         self.tell(Event::Exited(job.id));
-        // A job that was handed over ahead shows that the slots have other work meanwhile.
-        let patience = if job.ahead { OUTPUT_PATIENCE } else { Duration::ZERO };
+        let patience = self.0.syncing.patience(job.ahead);
         self.synced_within(all, patience.div_f64(self.settings().time_scale())).await
     }
 
@@ -246,5 +259,15 @@ pub async fn tidy(handle: Handle) {
         {
             tracing::warn!(%error, "cannot give freed room back");
         }
+    }
+}
+
+#[test]
+fn the_last_output_of_a_queue_waits_for_no_other() {
+    for jobs in [2, 10] {
+        let syncing = Syncing::default();
+        let queue = Vec::from_iter((0..jobs).map(|_| syncing.expect_output()));
+        let patient = queue.into_iter().map(drop).filter(|()| !syncing.patience(true).is_zero());
+        assert_eq!(patient.count(), jobs - 1);
     }
 }
