@@ -15,7 +15,7 @@ Deletions are put in a row by that, but the nodes still decide on them at once.
 | With the planted bug `EvictOnStaleCount` | Seed 11, for 30 seconds | 261 | 7 |
 
 So the alarm goes with the lag. That is evidence and no proof, since the six runs cannot be replayed. The deletion of an unsaved copy that seed 11 once showed did not come again.
-Seed 14 once took over 15 seconds until every node's list of keepers matched the disks, and then failed as "unsettled". That part of the checker still reads the disks before it asks the nodes, while packs move.
+Seed 14 fails as "unsettled", on 0.7.0 and in one run since: the nodes' lists of keepers once took over 15 seconds to match the disks. They did in the end, and no dataset was short of copies. That was not traced. The checker reads the disks before it asks the nodes, while packs move.
 
 ## Results were unreadable on their homes
 
@@ -26,6 +26,6 @@ The load fills the rover's file system, and the rover then deletes delivered res
 
 **Wrong guess.** The full landers had nothing to do with it: one run showed it with 50 MB free on each.
 
-**Fix.** The load asks for its results before it reads them.
+**Fix.** The load asks for its results before it reads them. One run since had all 68.
 
 **Left.** `why` says of such a result that "results are sent to this node", though it will come only on request.
