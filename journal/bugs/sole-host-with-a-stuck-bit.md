@@ -17,3 +17,5 @@ and no other node may run it. So every node sees the same, and must accept X in 
 **Test.** `known_issue_a_sole_host_with_a_stuck_bit_has_no_wrong_bytes_accepted_for_a_flagged_task`, in crates/sim/tests/sim/checks.rs. Of 40 tasks, 14 show it.
 
 [Seed 2046000012](../runs/seeds-of-0.8.0.md#a-sole-host-with-a-stuck-bit) meets it on 0.7.0.
+
+Swarm seeds 3045130016 and 3045130017 fail alike, also on 5a9f84ea. In each, the task names one host, whose bit is stuck. Only the first was traced, to four runs on that host.
