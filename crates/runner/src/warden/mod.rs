@@ -46,7 +46,7 @@ mod ways;
 
 use std::cell::{Cell, LazyCell};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -137,6 +137,20 @@ enum Try {
     Another(Terms),
 }
 
+/// Each try has its own, since an opening keeps the flags and locks that a task puts on it.
+struct Streams {
+    null: File,
+    printed: PipeReader,
+    printer: PipeWriter,
+}
+
+impl Streams {
+    fn open() -> io::Result<Self> {
+        let (printed, printer) = io::pipe()?;
+        Ok(Self { null: File::open("/dev/null")?, printed, printer })
+    }
+}
+
 struct Warden {
     node: File,
     folder: Folder,
@@ -151,6 +165,9 @@ struct Warden {
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
     lasting: Lasting,
+    /// These two are opened and closed while the node takes a verdict.
+    next_streams: Option<Streams>,
+    spent: Option<(Streams, Option<Processors>)>,
     counter: Option<Counter>,
     kills: Kills,
     forks: RefusedForks,
@@ -182,6 +199,8 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
         lasting: Lasting::default(),
+        next_streams: None,
+        spent: None,
         counter: None,
         kills: Kills::default(),
         forks: RefusedForks::default(),
@@ -250,7 +269,10 @@ impl Warden {
         self.inputs.give_back();
         // Answering first lets the node store this output while the folder is cleared.
         self.node.write_all(&protocol::encode(&verdict)?)?;
-        self.clear()
+        self.clear()?;
+        // Until the warden is set up, an opening would lead to the machine's writable mount.
+        self.next_streams = self.keeper.as_ref().and_then(|_| Streams::open().ok());
+        Ok(())
     }
 
     fn receive_inputs(&mut self, order: &mut Order) -> io::Result<Result<(), Fault>> {
@@ -284,6 +306,7 @@ impl Warden {
     }
 
     fn clear(&mut self) -> io::Result<()> {
+        self.spent = None;
         self.shared.clear()?;
         self.folder.clear()?;
         self.inputs.clear()
@@ -525,7 +548,8 @@ impl Warden {
             self.sandbox.prepare(program, access, &self.shared)?;
         }
         let granted = self.sandbox.granted();
-        let (printed, printer) = io::pipe()?;
+        let streams = self.next_streams.take().map_or_else(Streams::open, Ok)?;
+        let Streams { null, printed, printer } = &streams;
         if order.output == OutputForm::Folder {
             fs::create_dir(output::path(order))?;
         }
@@ -538,12 +562,9 @@ impl Warden {
         if let Program::Command { words, .. } = &order.program {
             lessons.habits.joins.prepare(program, words)?;
         }
-        let choose =
-            || Processors::choose(order.limits.processors, &order.machine, self.counts.as_ref());
+        let choose = || Processors::choose(order.limits.processors, &order.machine);
         let mut processors = is_command.then(choose).and_then(Result::ok);
 
-        // An opening keeps the flags and locks that a task puts on it.
-        let null = File::open("/dev/null")?;
         let unbounded = lessons.habits.fills_heap.then(|| order.unbounded_environment());
         let tripwire;
         let mut launch = Launch {
@@ -611,7 +632,7 @@ impl Warden {
             is_lent: lent.is_some(),
             listener: lent.as_mut().or(listener.as_mut()),
             places,
-            processors,
+            processors: processors.as_mut(),
             forks,
             log,
             outsiders,
@@ -620,6 +641,7 @@ impl Warden {
             progress: progress.as_mut(),
         };
         let ended = watch.until_over();
+        self.spent = Some((streams, processors));
         if let Some(listener) = lent {
             self.lasting.take_back(listener);
         }

@@ -24,9 +24,7 @@ const SEATS: &str = "dev/full";
 /// Past so many tasks on each processor, chance spreads them well enough.
 const SEATS_EACH: usize = 16;
 
-pub struct Processors<'a> {
-    /// The machine's `/proc/stat`.
-    counts: Option<&'a File>,
+pub struct Processors {
     seats: PathBuf,
     /// Holds the locks.
     seated: Option<File>,
@@ -38,10 +36,10 @@ pub struct Processors<'a> {
     looked: (Instant, BTreeMap<usize, u64>),
 }
 
-impl<'a> Processors<'a> {
+impl Processors {
     /// Takes those with the fewest tasks. Of equals, it begins with the one on which the kernel has woken
     /// the warden, which is often idle.
-    pub fn choose(count: u32, machine: &Path, counts: Option<&'a File>) -> io::Result<Self> {
+    pub fn choose(count: u32, machine: &Path) -> io::Result<Self> {
         let (allowed, here) = (sched_getaffinity(None)?, sched_getcpu());
         let all = (here..CpuSet::MAX_CPU).chain(0..here);
         let mut own = Vec::from_iter(all.filter(|&it| allowed.is_set(it)));
@@ -49,7 +47,7 @@ impl<'a> Processors<'a> {
         let seated = take_seats(&seats, &mut own, count);
         let others = own.split_off(count);
         let looked = (Instant::now(), BTreeMap::new());
-        Ok(Self { counts, seats, seated, allowed, is_joined: false, own, others, looked })
+        Ok(Self { seats, seated, allowed, is_joined: false, own, others, looked })
     }
 
     /// Moves the warden onto them. A child is then born where the caches are warm, and ends there.
@@ -72,13 +70,13 @@ impl<'a> Processors<'a> {
     }
 
     /// Trades the task's busiest processor for one that has mostly been idle. The count stays the same.
-    pub fn spread(&mut self, family: &[Process]) {
+    /// It takes the machine's `/proc/stat`.
+    pub fn spread(&mut self, family: &[Process], counts: Option<&File>) {
         let passed = self.looked.0.elapsed();
         if passed < LEAST_GAP {
             return;
         }
-        let before =
-            std::mem::replace(&mut self.looked, (Instant::now(), idle_ticks(self.counts))).1;
+        let before = std::mem::replace(&mut self.looked, (Instant::now(), idle_ticks(counts))).1;
         let idle_percent = |it: &usize| {
             let ticks = self.looked.1.get(it)?.saturating_sub(*before.get(it)?);
             Some(u128::from(ticks) * TICK.as_nanos() * 100 / passed.as_nanos())
@@ -102,7 +100,7 @@ impl<'a> Processors<'a> {
     }
 }
 
-impl Drop for Processors<'_> {
+impl Drop for Processors {
     fn drop(&mut self) {
         self.leave();
     }

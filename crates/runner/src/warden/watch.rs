@@ -64,7 +64,7 @@ pub(super) struct Watch<'a, 'o> {
     pub order: &'a Order,
     pub habits: Habits,
     pub leader: Pid,
-    pub printed: PipeReader,
+    pub printed: &'a PipeReader,
     pub stdout: Option<Stdout<'a>>,
     /// Where the task's calls arrive, if they are held up.
     pub listener: Option<&'a mut Listener>,
@@ -74,7 +74,7 @@ pub(super) struct Watch<'a, 'o> {
     pub is_gone: bool,
     pub places: Places<'a>,
     /// `None` for the synthetic program.
-    pub processors: Option<Processors<'a>>,
+    pub processors: Option<&'a mut Processors>,
     /// The count of refused ones at the start. `None` if the program would notice one itself.
     pub forks: Option<u64>,
     pub log: &'a mut Log,
@@ -148,7 +148,7 @@ impl Watch<'_, '_> {
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
-        ioctl_fionbio(&self.printed, true)?;
+        ioctl_fionbio(self.printed, true)?;
         let exit = pidfd_open(self.leader, PidfdFlags::empty())?;
         let (limits, mut started) = (&self.order.limits, Instant::now());
         let ran_before = self.progress.as_ref().map_or(Duration::ZERO, |it| it.ran_before);
@@ -224,7 +224,7 @@ impl Watch<'_, '_> {
                 has_ended = true;
             }
             let now = started.elapsed();
-            self.processors.as_mut().filter(|_| now >= JOINED_TIME).map(Processors::leave);
+            self.processors.as_deref_mut().filter(|_| now >= JOINED_TIME).map(Processors::leave);
             let is_late = now >= time_left;
             if has_ended && self.stdout.as_ref().is_some_and(Stdout::is_closed) {
                 return Ok(());
@@ -309,7 +309,9 @@ impl Watch<'_, '_> {
         match check {
             Check::Machine => {
                 self.check_outsiders(family)?;
-                self.processors.iter_mut().for_each(|it| it.spread(family));
+                self.processors
+                    .iter_mut()
+                    .for_each(|it| it.spread(family, self.warden.counts.as_ref()));
                 self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))?;
                 self.check_machine(family)?;
             }
