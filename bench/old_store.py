@@ -14,9 +14,12 @@ import os
 import re
 import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
+
+from ports import move_to_free_ports
 
 ROVER, HOME, OTHER = "rover-1", "lander-1", "lander-2"
 SOL = 100_000
@@ -27,46 +30,48 @@ DATA_SCALE = {"lander": 100_000, "rover": 1_000}
 
 
 class Fleet:
-    def __init__(self, program: str, folder: Path, scale: int, port: int) -> None:
+    def __init__(self, program: str, folder: Path, settings: str = "") -> None:
+        """`settings` are added to those of each node of a new fleet."""
         self.program, self.folder = program, folder
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        if folder.exists():
-            return
-        folder.mkdir(parents=True)
+        if not folder.exists():
+            self.make(settings)
+        self.ports = ExitStack()
+        move_to_free_ports(folder, self.ports)
+
+    def make(self, settings: str) -> None:
+        self.folder.mkdir(parents=True)
         node = '[[node]]\nname = "{}"\nrole = "{}"\nstorage = "400 TB"\nslots = 1\n'
         nodes = "".join(node.format(name, name[:-2]) for name in (HOME, OTHER, ROVER))
-        (folder / "fleet.toml").write_text(
-            'name = "old"\nmax_drift_ppm = 200\n' + nodes
+        (self.folder / "fleet.toml").write_text(
+            f'name = "old"\nmax_drift_ppm = 200\n{nodes}[kind.k]\nsynthetic = true\n'
         )
         subprocess.run(
-            [program, "init", "fleet.toml", "--dir", "."],
-            cwd=folder,
+            [self.program, "init", "fleet.toml", "--dir", "."],
+            cwd=self.folder,
             check=True,
             capture_output=True,
         )
-        ports: dict[str, int] = {}
         for name in (HOME, OTHER, ROVER):
-            settings = self.home(name) / "node.toml"
-            moved = re.sub(
-                r"127\.0\.0\.1:\d+",
-                lambda it: f"127.0.0.1:{ports.setdefault(it[0], port + len(ports))}",
-                settings.read_text(),
-            )
-            settings.write_text(
-                f"{moved}\n[rehearsal]\ntime_scale = 500.0\ndata_scale = {scale}\n"
-            )
+            with (self.home(name) / "node.toml").open("a") as file:
+                file.write(settings)
 
     def home(self, node: str) -> Path:
         return self.folder / "nodes" / node
 
-    def call(self, node: str, path: str, body: bytes | None = None) -> bytes:
+    def call(
+        self, node: str, path: str, body: bytes | None = None, method: str = "POST"
+    ) -> bytes:
         address = re.findall(
             r'\[api\]\nlisten = "(.*?)"', (self.home(node) / "node.toml").read_text()
         )[0]
         link = http.client.HTTPConnection(address, timeout=900)
         key = (self.home(node) / "credential").read_text().strip()
         link.request(
-            "POST" if body else "GET", path, body, {"Authorization": f"Bearer {key}"}
+            method if body else "GET",
+            path,
+            body,
+            {"Authorization": f"Bearer {key}", "Content-Type": "application/json"},
         )
         reply = link.getresponse()
         if reply.status != 200:
@@ -228,9 +233,9 @@ def main() -> None:
     parser.add_argument(
         "datasets", type=int, nargs="+", help="each a multiple of 2,000, from 200,000"
     )
-    parser.add_argument("--port", type=int, default=24000, help="the first of six")
     args = parser.parse_args()
-    fleet = Fleet(args.program, args.folder, DATA_SCALE[args.role], args.port)
+    scales = f"time_scale = 500.0\ndata_scale = {DATA_SCALE[args.role]}\n"
+    fleet = Fleet(args.program, args.folder, f"\n[rehearsal]\n{scales}")
     for datasets in args.datasets:
         print(f"{datasets:,} datasets:")
         try:
