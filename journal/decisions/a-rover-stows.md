@@ -56,9 +56,9 @@ So each rank can add up to 20,000 for a while. A pack that loses a keeper after 
 - Stowed packs leave at no more than 1,000 items a second. A link that is faster fills up with less urgent ones that are in memory.
 - A stowed item costs 1.6 kB of writes among 2.9 million, against 0.4 kB. While each took a page of the index, that was 5.7 kB for each of the first 1.3 million.
 - A stowed pack's wait counts from the rover's start, so restarts put off the ways out that open only to old packs.
-- Results, pinned copies and the packs under a prefix that is being sealed are not bounded by this.
+- Results and pinned copies are not bounded by this. Nor were the packs under a prefix that is being sealed, until [seals read them where they lie](stores-that-keep-pace.md).
 
-Two `known_issue_` tests in crates/sim/tests/sim/waking.rs show the fast link and the seal. [Two switches](../bugs/open-wrong-results.patch) were tried on them, on d3bf1e80:
+Two `known_issue_` tests in crates/sim/tests/sim/waking.rs showed the fast link and the seal, and the first still does. [Two switches](../bugs/open-wrong-results.patch) were tried on them, on d3bf1e80:
 
 - With turns of waking 20 times as often (`TRY_FAST`), less urgent data still went first. So the rate is not the only cause. The link would have to wait for what is stowed.
 - A seal that wakes the packs of only 20,001 names (`TRY_SEAL`) passes its test, since a longer one is refused anyway. It was not taken, because results and second copies count among those names, and a seal could then leave out raw data.

@@ -17,8 +17,10 @@ use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::shelf::Place;
+use crate::pack::Manifest;
 use crate::plan::{Outline, Plan, check_name, check_prefix};
 use crate::record::{Record, RecordKey};
+use crate::vault::{Entry, PackSet};
 
 #[derive(Debug, Default)]
 pub struct Seals {
@@ -112,6 +114,21 @@ fn count_puts(names: impl IntoIterator<Item = impl AsRef<str>>) -> usize {
     names.into_iter().filter(|name| Seal::prefix_of_list(name.as_ref()).is_none()).count()
 }
 
+/// Each of them once.
+fn packs_of(entries: impl Iterator<Item = Entry>) -> impl Iterator<Item = PackId> {
+    let mut seen = PackSet::default();
+    entries.map(|(_, pack)| pack).filter(move |&pack| seen.insert(pack))
+}
+
+/// The raw data under a prefix: what was put on this node, and what it knows of the rest.
+#[derive(Default)]
+struct RawNames {
+    own: BTreeSet<Box<str>>,
+    others: BTreeSet<Box<str>>,
+    /// Of the names in either, but for that of the prefix's own list.
+    count: usize,
+}
+
 impl NamesMut<'_> {
     /// Sealing a prefix again gives the same list. `count` is how many datasets were put under it
     /// on this node, by the client's word.
@@ -128,8 +145,7 @@ impl NamesMut<'_> {
             |cause: String| Err(Refusal::Invalid(format!("cannot seal {prefix}: {cause}")));
         if let Some(names) = self.cx.ledger.seal(key).and_then(|seal| seal.names()) {
             if let Some(count) = count {
-                self.storage.wake_under(&prefix);
-                let (own, _) = self.raw_under(&prefix);
+                let RawNames { own, .. } = self.raw_under(&prefix, usize::MAX);
                 // The names of other nodes must not make up for one that the list leaves out.
                 let listed = count_puts(names.iter().filter(|&name| own.contains(&**name)));
                 if listed < count_puts(&own).min(count) || count_puts(&names) < count {
@@ -150,16 +166,17 @@ impl NamesMut<'_> {
             let cause = format!("{cause}; a seal with its count need not wait");
             return Err(Refusal::Incomplete { prefix, cause });
         }
-        self.storage.wake_under(&prefix);
-        let (own, others) = self.raw_under(&prefix);
+        let raw = self.raw_under(&prefix, SEALED_NAMES);
+        if raw.count > SEALED_NAMES {
+            return refuse(format!("it has more than {SEALED_NAMES} names"));
+        }
+        let RawNames { own, others, .. } = raw;
         count.map_or(Ok(()), |count| self.check_count(&prefix, &own, count))?;
         // Copies of another node's data are no proof that it has no more.
         let put_here = !own.is_empty() || empty && others.is_empty();
         let names = own.union(&others).map(|name| name.to_string()).filter(|name| *name != list);
         let names: Vec<_> = names.collect();
-        if names.len() > SEALED_NAMES {
-            return refuse(format!("{} names are more than {SEALED_NAMES}", names.len()));
-        } else if !put_here {
+        if !put_here {
             return refuse(
                 "nothing under it was put on this node; ask the one that took it".into(),
             );
@@ -206,36 +223,50 @@ impl NamesMut<'_> {
         }
     }
 
-    /// The raw data under a prefix: what was put on this node, and what it knows of the rest.
-    fn raw_under(&self, prefix: &str) -> (BTreeSet<Box<str>>, BTreeSet<Box<str>>) {
-        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
+    /// Stops once it has counted more than `most`. Stowed packs are read one at a time, and stay stowed.
+    fn raw_under(&self, prefix: &str, most: usize) -> RawNames {
+        let (mut raw, list) = (RawNames::default(), Seal::list_name(prefix));
         let mut add = |name: &str, birth: PackId| {
             if name.starts_with(prefix) {
-                let is_own = birth.start.node == self.cx.me;
-                if is_own { &mut own } else { &mut others }.insert(Box::from(name));
+                let (mut to, mut rest) = (&mut raw.own, &mut raw.others);
+                if birth.start.node != self.cx.me {
+                    (to, rest) = (rest, to);
+                }
+                raw.count +=
+                    usize::from(to.insert(name.into()) && !rest.contains(name) && name != list);
             }
+            (raw.count <= most).then_some(())
         };
-        let booked = self.cx.book.under(Part::Raw, prefix, "").map(|(_, pack)| pack);
+        _ = self.visit_raw(prefix, &mut add);
+        raw
+    }
+
+    /// Shows all raw names under the prefix, among others, with their births, until `visit` gives nothing.
+    fn visit_raw(
+        &self,
+        prefix: &str,
+        visit: &mut impl FnMut(&str, PackId) -> Option<()>,
+    ) -> Option<()> {
+        let (shelf, book) = (self.storage.shelf(), &self.cx.book);
         // No reader should wait for what rotted before it left this node.
         let is_lost = |pack| self.lookup().is_lost_unsent(pack);
-        for pack in BTreeSet::from_iter(booked).into_iter().filter(|&pack| !is_lost(pack)) {
-            let page = self.cx.book.page(pack).unwrap_or_default();
-            for (name, _) in page.raw() {
-                add(name, page.born(name).unwrap_or(pack));
-            }
-        }
-        for pack in self.storage.shelf().packs().map(|stored| &stored.manifest) {
-            for item in pack.raw() {
-                add(&item.name, item.birth(pack.id));
-            }
+        for pack in packs_of(book.under(Part::Raw, prefix, "")).filter(|&pack| !is_lost(pack)) {
+            let page = book.page(pack).unwrap_or_default();
+            page.raw().try_for_each(|(name, _)| visit(name, page.born(name).unwrap_or(pack)))?;
         }
         for (pack, roll) in self.lookup().public_rolls() {
-            let page = self.cx.book.page(pack).unwrap_or_default();
-            for name in roll.names() {
-                add(name, page.born(name).unwrap_or(pack));
+            for name in roll.names().filter(|name| name.starts_with(prefix)) {
+                visit(name, book.page(pack).and_then(|page| page.born(name)).unwrap_or(pack))?;
             }
         }
-        (own, others)
+        let mut visit_pack = |pack: &Manifest| {
+            pack.raw().try_for_each(|item| visit(&item.name, item.birth(pack.id)))
+        };
+        shelf.packs().try_for_each(|stored| visit_pack(&stored.manifest))?;
+        let stowed = packs_of(shelf.stowed.vault.under(prefix, ""));
+        stowed
+            .filter_map(|pack| shelf.stowed.load(pack))
+            .try_for_each(|it| visit_pack(&it.manifest))
     }
 
     pub fn seal_heard(&mut self, prefix: NameKey) {

@@ -19,14 +19,6 @@ impl Storage {
         self.shelf.wake_name(name);
     }
 
-    /// The same for all names under a prefix.
-    pub fn wake_under(&mut self, prefix: &str) {
-        let vault = self.shelf.stowed.vault.clone();
-        for (_, pack) in vault.under(prefix, "") {
-            self.shelf.wake(pack);
-        }
-    }
-
     /// Frees the stowed manifests that lookups have read. No [`Place`] in one may be used afterwards.
     pub fn forget_reads(&mut self) {
         self.shelf.stowed.forget_reads();
