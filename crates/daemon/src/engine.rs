@@ -271,6 +271,7 @@ impl Engine {
             Effect::Suspend(job) => self.jobs.suspend(job),
             Effect::Resume(job) => self.jobs.resume(job),
             Effect::Discard(bytes) => self.handle.store().discard(bytes),
+            Effect::Commit => {}
         }
         Held::Done
     }

@@ -30,6 +30,11 @@ pub trait Vault: Debug + Send + Sync {
 
     fn has(&self, pack: PackId) -> bool;
 
+    /// Whether the stowing or the deletion of any pack has yet to become durable.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     fn manifest(&self, pack: PackId) -> Option<SharedManifest>;
 
     /// The pack's bytes as stored. It may cost less than the manifest.

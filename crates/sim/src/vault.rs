@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use corvid_core::book::{Book, Pages, SharedPage};
 use corvid_core::ids::{NameKey, PackId};
+use corvid_core::io::Write;
 use corvid_core::ledger::cabinet::Volume;
 use corvid_core::pack::SharedManifest;
-use corvid_core::record::Record;
+use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::{Entry, Inventory, PackSet, Vault};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -33,6 +34,8 @@ struct Tables {
     volumes: FxHashMap<u32, Arc<Volume>>,
     /// How often a manifest or a page of names has been read.
     reads: u64,
+    /// The steps that stow or delete a pack, and are not durable.
+    behind: usize,
 }
 
 impl Tables {
@@ -86,6 +89,15 @@ impl Index {
 
     pub fn reads(&self) -> u64 {
         self.tables().reads
+    }
+
+    /// Takes a step's writes when they begin to wait for the disk, and when that ends.
+    pub fn note_unsynced(&self, writes: &[Write], waits: bool) {
+        if writes.iter().any(|it| matches!(it, Write::Stow(_) | Write::Delete(RecordKey::Pack(_))))
+        {
+            let behind = &mut self.tables().behind;
+            *behind = if waits { *behind + 1 } else { behind.saturating_sub(1) };
+        }
     }
 
     fn has_just(&self, pages: &[(PackId, SharedPage)]) -> bool {
@@ -146,6 +158,10 @@ impl Vault for Index {
 
     fn has(&self, pack: PackId) -> bool {
         self.tables().manifests.contains_key(&pack)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.tables().behind > 0
     }
 
     fn manifest(&self, pack: PackId) -> Option<SharedManifest> {

@@ -29,6 +29,7 @@ mod keys;
 mod layout;
 mod log;
 mod mend;
+mod nearby;
 mod old_index;
 mod open;
 mod passes;

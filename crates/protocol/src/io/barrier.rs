@@ -116,6 +116,7 @@ impl<T> Barrier<T> {
             Effect::Mail(MailEffect::Post(..)) if !Bug::PostBeforeSync.is_planted() => {
                 (self.written(), true)
             }
+            Effect::Commit => (self.written(), true),
             Effect::Notice(notice) => (self.written(), is_for_clients(notice)),
             Effect::Run(job) if job.after_sync => {
                 self.last_job = self.written();

@@ -3,11 +3,11 @@
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Command;
+use corvid_core::io::{Command, Reply, SizeLimits};
 use corvid_core::node::inspect::{Filter, Inspector};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 use corvid_formats::scenario::{FaultKind, RawItem};
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
 
@@ -231,12 +231,132 @@ fn known_issue_so_it_does_on_a_link_that_carries_thousands_of_items_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "all of the prefix is in memory")]
-fn known_issue_a_rover_answers_a_seal_of_its_backlog_with_a_part_in_memory_at_a_time() {
+fn a_rover_answers_a_seal_of_its_backlog_with_a_part_in_memory_at_a_time() {
     let mut world = overflowing().unwrap();
     let [rover] = world.ids(["rover-1"]);
     let seal = Command::SealCounted { prefix: "raw/".into(), count: 2 * ITEMS as u32 };
+    let reads = world.index_reads(rover);
     world.command(rover, seal).expect_err("no seal has so many names");
+    assert!(world.index_reads(rover) - reads < 2_000, "it reads more than a seal can list");
     let most = peak(&mut world, &[rover], 10 * MINUTE).unwrap();
     assert!(most < 150_000, "all of the prefix is in memory");
+}
+
+#[test]
+fn seals_list_what_is_stowed_and_leave_it_there() -> Outcome {
+    let mut world = overflowing()?;
+    let [rover] = world.ids(["rover-1"]);
+    // The second round finds them sealed.
+    for thousand in (0..2 * ITEMS / 1000).step_by(4).chain([0, 100]) {
+        let prefix = format!("raw/{thousand}/");
+        let mut names = Vec::from_iter((0..1000).map(|i| format!("{prefix}{i}")));
+        names.sort();
+        let seal = Command::SealCounted { prefix, count: 1000 };
+        assert!(matches!(world.command(rover, seal)?, Reply::Sealed(listed) if listed == names));
+        assert!(look(&world, rover).items_in_memory() < 60_000);
+    }
+    Ok(())
+}
+
+const RELEASED_AT: Millis = 10 * MINUTE;
+
+/// Two linked landers, whose turns and memory are tiny.
+fn small_landers(fsync: Millis) -> (Simulation, [NodeId; 2]) {
+    let limits = SizeLimits { crowd_items: 10, turn_items: 2, turn_names: 5, ..SizeLimits::REAL };
+    let options = Options { fsync, limits, ..Options::default() };
+    let release =
+        format!("[[release]]\nat = '{RELEASED_AT}ms'\nnode = 'lander-1'\nprefix = 'old/'");
+    let mut world = Script::new().landers(2).with(&release).start_with(options);
+    let landers = world.ids(["lander-1", "lander-2"]);
+    world.connect_all(&landers, FAST);
+    (world, landers)
+}
+
+/// An urgent item has a pack to itself.
+fn put_alone(world: &mut Simulation, node: NodeId, name: String) -> Outcome {
+    Ok(world.put(RawItem { at: world.now(), node, name, size: 100, priority: 9 })?)
+}
+
+#[test]
+fn a_steady_intake_keeps_a_landers_memory_level_even_on_a_slow_disk() -> Outcome {
+    const A_SECOND: usize = 5;
+    for fsync in [10, 2 * SECOND] {
+        let (mut world, landers) = small_landers(fsync);
+        for second in 0..20 * 60 {
+            for i in 0..A_SECOND {
+                put_alone(&mut world, landers[0], format!("raw/{second}/{i}"))?;
+            }
+            world.run_for(SECOND)?;
+            let most = landers.map(|it| look(&world, it).items_in_memory()).into_iter().max();
+            assert!(most < Some(150 * A_SECOND), "{most:?} after {second} s, fsync {fsync} ms");
+        }
+        world.run_for(MINUTE)?;
+        assert_eq!(landers.map(|it| stored(&world, it)), [20 * 60 * A_SECOND; 2]);
+        audited(world);
+    }
+    Ok(())
+}
+
+/// Gives both landers so many items under `old/`, and one in five more under `new/`.
+fn burst(items: usize) -> Result<(Simulation, [NodeId; 2]), Box<dyn Error>> {
+    let (mut world, landers) = small_landers(10);
+    world.run_for(MINUTE)?;
+    for i in 0..items {
+        put_alone(&mut world, landers[0], format!("old/{i}"))?;
+        if i % 5 == 0 {
+            put_alone(&mut world, landers[0], format!("new/{i}"))?;
+        }
+    }
+    world.run_for(5 * SECOND)?;
+    Ok((world, landers))
+}
+
+#[test]
+fn a_burst_is_stowed_and_deleted_at_the_pace_of_the_disk() -> Outcome {
+    for items in [100, 1_000] {
+        let (mut world, landers) = burst(items)?;
+        // Turns that did not hurry would take a second an item to stow, and more to delete.
+        let span = MINUTE + items as Millis * SECOND / 10;
+        world.run_for(span)?;
+        assert!(landers.iter().all(|&it| look(&world, it).items_in_memory() <= 10), "{items}");
+        world.run_until(RELEASED_AT + span)?;
+        assert_eq!(landers.map(|it| stored(&world, it)), [items / 5; 2]);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_amid_hurried_turns_loses_no_item_and_no_name() -> Outcome {
+    const OLD: usize = 30;
+    for (is_deleting, delay) in (0..40).flat_map(|k| [(false, k * 19), (true, k * 19)]) {
+        let (mut world, landers @ [_, other]) = burst(OLD)?;
+        let pin = Command::Pin { node: other, names: vec!["old/7".into()], keep: true };
+        world.command(other, pin)?;
+        if is_deleting {
+            world.run_until(RELEASED_AT)?;
+        }
+        let left = |world: &Simulation, node| match is_deleting {
+            true => stored(world, node),
+            false => look(world, node).items_in_memory(),
+        };
+        while landers.iter().all(|&it| left(&world, it) == OLD + OLD / 5) {
+            assert!(world.step(HOUR)?, "no turn came");
+        }
+        world.run_for(delay)?;
+        for lander in landers {
+            world.inject(lander, FaultKind::Crash { lasting: SECOND });
+        }
+        world.run_for(2 * MINUTE)?;
+        if !is_deleting {
+            assert_eq!(landers.map(|it| stored(&world, it)), [OLD + OLD / 5; 2], "{delay} ms");
+        }
+        world.run_for(HOUR)?;
+        for lander in landers {
+            assert_eq!(stored(&world, lander), OLD / 5 + 1, "{is_deleting}, {delay} ms");
+            assert!((0..OLD).all(|i| world.put_rival(lander, &format!("old/{i}"), 7).is_err()));
+        }
+        audited(world);
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! The part of the shelf that is not in memory.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::sync::Arc;
 
 use elsa::{FrozenMap, FrozenVec};
@@ -20,9 +20,15 @@ pub struct Stowed {
     pub cache: Tally,
     data_scale: u64,
     /// What has been looked up in this step. Lookups lend it out, so it is only ever added to.
-    read: FrozenVec<Box<Stored>>,
+    read: FrozenVec<Box<Read>>,
     slots: RefCell<FxHashMap<PackId, u32>>,
     copies: FrozenMap<NameKey, Vec<Place>>,
+}
+
+struct Read {
+    stored: Stored,
+    /// Of its items' names. A step that looks one up often looks up all.
+    keys: OnceCell<Vec<NameKey>>,
 }
 
 impl Stowed {
@@ -57,13 +63,13 @@ impl Stowed {
     }
 
     pub fn at(&self, slot: u32) -> &Stored {
-        &self.read[slot as usize]
+        &self.read[slot as usize].stored
     }
 
     fn slot(&self, pack: PackId) -> Option<u32> {
         let known = self.slots.borrow().get(&pack).copied();
         known.filter(|_| self.has(pack)).or_else(|| {
-            self.read.push(Box::new(self.load(pack)?));
+            self.read.push(Box::new(Read { stored: self.load(pack)?, keys: OnceCell::new() }));
             let slot = self.read.len() as u32 - 1;
             self.slots.borrow_mut().insert(pack, slot);
             Some(slot)
@@ -90,8 +96,10 @@ impl Stowed {
         }
         let mut places = in_memory.to_vec();
         for slot in packs.into_iter().filter_map(|pack| self.slot(pack)) {
-            let items = self.at(slot).manifest.items.iter().zip(0..);
-            let named = items.filter(|(item, _)| NameKey::of(&item.name) == name);
+            let Read { stored, keys } = &self.read[slot as usize];
+            let hashes = stored.manifest.items.iter().map(|item| NameKey::of(&item.name));
+            let keys = keys.get_or_init(|| hashes.collect()).iter().zip(0..);
+            let named = keys.filter(|&(&key, _)| key == name);
             places.extend(named.map(|(_, index)| Place::stowed(slot, index)));
         }
         self.copies.insert(name, places)

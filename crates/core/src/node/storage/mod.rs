@@ -5,6 +5,7 @@ mod arrivals;
 mod custody;
 mod eviction;
 mod holds;
+mod hurrying;
 mod intake;
 mod invariants;
 mod ladder;

@@ -38,8 +38,7 @@ const TURN_WORK: usize = 250_000;
 /// What an item counts for besides, if its pack is in memory, and if it has to be read from the disk.
 const ITEM_IN_MEMORY: usize = 2;
 const ITEM_STOWED: usize = 50;
-/// The same, if it goes or is only looked at once more. Each stowed item that goes rewrites a page of
-/// the index, and no commit should be long.
+/// The same, if it is only looked at once more.
 const ITEM_STOWED_SLOWLY: usize = 500;
 /// Tasks whose inputs never come hold more and more packs. While there is room, a node rests this long
 /// for each, beyond the first few, before it judges them again.
@@ -83,6 +82,8 @@ pub struct Releases {
     pub(super) announced: Announced,
     /// When, on the local clock, to take the next turn.
     due: Option<Millis>,
+    /// When the last one was, if it left work for which there is nothing to wait for.
+    cut_short: Option<Millis>,
     /// A pack that has arrived since then is not yet in a step that the driver has.
     last_poll: Millis,
 }
@@ -231,9 +232,11 @@ impl StorageMut<'_> {
     /// Takes a turn if one is due.
     pub fn let_go_in_time(&mut self) {
         self.review_definitions();
-        if self.storage.releases.due.take_if(|due| *due <= self.cx.now).is_some() {
+        let hurries = self.may_hurry(self.storage.releases.cut_short);
+        if self.storage.releases.due.take_if(|due| *due <= self.cx.now).is_some() || hurries {
             self.take_turn();
         }
+        self.wake_to_hurry(self.storage.releases.cut_short);
         self.storage.releases.last_poll = self.cx.now;
         self.schedule_turn();
     }
@@ -294,10 +297,11 @@ impl StorageMut<'_> {
         self.search_memory();
         self.search_stowed();
         let mut work = 0;
-        while work < TURN_WORK / 2
+        while work < TURN_WORK
             && let Some(pack) = self.next_swept()
         {
-            work += self.work_of(pack, ITEM_STOWED_SLOWLY) / 2;
+            let [.., deletion] = self.work_of(pack);
+            work += deletion;
             self.delete_swept(pack);
         }
         let mut work = 0;
@@ -310,21 +314,31 @@ impl StorageMut<'_> {
             if cell.is_some_and(|it| it.released || it.kept_by(self.cx.me))
                 || self.storage.releases.reclaimable.contains(pack)
             {
-                let [quick, slow] =
-                    [ITEM_STOWED, ITEM_STOWED_SLOWLY].map(|it| self.work_of(pack, it));
-                work += if self.judge(pack) || fresh.is_none() { slow } else { quick };
+                let [quick, slow, deletion] = self.work_of(pack);
+                let look = if fresh.is_some() { quick } else { slow };
+                work += if self.judge(pack) { deletion } else { look };
                 self.park_if_stuck(pack);
             }
         }
+        let releases = &self.storage.releases;
+        let has_more =
+            self.next_swept().is_some() || releases.is_searching() || !releases.unjudged.is_empty();
+        self.storage.releases.cut_short = self.end_turn(has_more && releases.early.is_empty());
         let releases = &mut self.storage.releases;
         releases.unjudged.extend(std::mem::take(&mut releases.early).iter());
         releases.is_counted |= releases.unjudged.is_empty() && !releases.is_searching();
     }
 
-    fn work_of(&self, pack: PackId, if_stowed: usize) -> usize {
-        let each = if self.storage.shelf.stowed.has(pack) { if_stowed } else { ITEM_IN_MEMORY };
+    /// What it counts for to judge the pack, to do so once more, and to delete it.
+    fn work_of(&self, pack: PackId) -> [usize; 3] {
+        // Each item that goes may rewrite a page of an index, and no commit should be long.
+        let deletion = TURN_WORK / self.cx.limits.turn_items;
+        let each = match self.storage.shelf.stowed.has(pack) {
+            true => [ITEM_STOWED, ITEM_STOWED_SLOWLY, deletion],
+            false => [ITEM_IN_MEMORY, ITEM_IN_MEMORY, deletion],
+        };
         let items = self.storage.shelf.get(pack).map_or(0, |stored| stored.manifest.items.len());
-        items * (each + self.storage.releases.standing.0)
+        each.map(|it| items * (it + self.storage.releases.standing.0))
     }
 
     fn search_memory(&mut self) {

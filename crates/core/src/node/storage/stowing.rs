@@ -41,6 +41,12 @@ pub struct Stowing {
     next_turn: Millis,
     /// Packs to ask the driver to index.
     idle: Vec<PackId>,
+    /// Those that it was asked for in haste. They leave memory as soon as it has them.
+    indexing: Vec<PackId>,
+    /// When the last turn was, if it left work to do in haste.
+    cut_short: Option<Millis>,
+    /// How many items were in memory after it.
+    items_left: usize,
     /// Stowed packs that have yet to drain. It may hold others too.
     backlog: PackSet,
     /// Stowed packs that this node may delete. It may hold others too.
@@ -86,11 +92,6 @@ impl StorageMut<'_> {
     /// Finds the packs to stow, and lets go of those that the driver has indexed since last time.
     fn stow_idle_packs(&mut self) {
         self.storage.stowing.last_search = self.cx.now;
-        let mut room = self.room_beside_released().saturating_sub(self.room_margin() / 2);
-        let fits = |stored: &&Stored| {
-            let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
-            left.map(|left| room = left).is_some()
-        };
         let (mut idle, mut searched, mut staying) = (Vec::new(), 0, 0);
         for stored in self.storage.shelf.packs() {
             searched += 1;
@@ -100,15 +101,36 @@ impl StorageMut<'_> {
                 staying += 1;
             }
         }
-        let idle = idle.into_iter().filter(fits);
-        let (indexed, idle): (Vec<_>, _) = (idle.map(|stored| stored.manifest.id))
-            .partition(|&pack| self.storage.shelf.stowed.vault.has(pack));
+        let (indexed, idle) = self.split_by_index(idle);
         self.cx.effort.searched_packs += searched;
         self.storage.stowing.staying = staying;
         self.storage.stowing.idle = idle;
         self.storage.stowing.next_for.clear();
         for pack in indexed {
             self.stow(pack);
+        }
+    }
+
+    /// Of these packs, as far as the room allows their stowing, those that the driver has indexed, and the rest.
+    fn split_by_index(&self, packs: Vec<&Stored>) -> (Vec<PackId>, Vec<PackId>) {
+        let mut room = self.room_beside_released().saturating_sub(self.room_margin() / 2);
+        let fits = |stored: &&Stored| {
+            let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
+            left.map(|left| room = left).is_some()
+        };
+        (packs.into_iter().filter(fits).map(|stored| stored.manifest.id))
+            .partition(|&pack| self.storage.shelf.stowed.vault.has(pack))
+    }
+
+    /// One that a slow or full disk has yet to index is left to the next search.
+    fn stow_indexed(&mut self) {
+        let packs = std::mem::take(&mut self.storage.stowing.indexing);
+        let stored = packs.into_iter().filter_map(|pack| self.storage.shelf.in_memory(pack));
+        let idle = Vec::from_iter(stored.filter(|it| self.may_stow(it)));
+        if !idle.is_empty() {
+            for pack in self.split_by_index(idle).0 {
+                self.stow(pack);
+            }
         }
     }
 
@@ -346,13 +368,33 @@ impl StorageMut<'_> {
             self.stow_idle_packs();
         }
         let has_work = |this: &Self| {
-            !this.storage.stowing.idle.is_empty() || !this.storage.shelf.to_recheck.is_empty()
+            let Stowing { idle, indexing, .. } = &this.storage.stowing;
+            !(idle.is_empty() && indexing.is_empty() && this.storage.shelf.to_recheck.is_empty())
         };
-        if !has_work(self) || !self.cx.is_due(self.storage.stowing.next_turn) {
+        if !has_work(self) {
+            self.storage.stowing.cut_short = None;
             return;
         }
+        let Stowing { cut_short, next_turn, .. } = self.storage.stowing;
+        if self.may_hurry(cut_short) || next_turn <= self.cx.now {
+            self.take_turn_at_stowing();
+        }
+        if has_work(self) {
+            self.cx.wake_at(self.storage.stowing.next_turn);
+            self.wake_to_hurry(self.storage.stowing.cut_short);
+        } else {
+            self.storage.stowing.cut_short = None;
+        }
+    }
+
+    fn take_turn_at_stowing(&mut self) {
+        let Stowing { cut_short, items_left, .. } = self.storage.stowing;
+        // However fast items come, and however slow the disk is, more go than came.
+        let came =
+            cut_short.map_or(0, |_| self.storage.shelf.item_count.saturating_sub(items_left));
+        self.stow_indexed();
         let mut items = 0;
-        while items < self.cx.limits.turn_items {
+        while items < self.cx.limits.turn_items + came {
             let to_recheck = self.storage.shelf.to_recheck.iter().next();
             let Some(pack) = to_recheck.or_else(|| self.storage.stowing.idle.pop()) else { break };
             if to_recheck.is_some() {
@@ -363,11 +405,14 @@ impl StorageMut<'_> {
             items += stored.manifest.items.len();
             if to_recheck.is_none() && self.may_stow(stored) {
                 self.cx.write(Write::Stow(pack));
+                if self.is_crowded() {
+                    self.storage.stowing.indexing.push(pack);
+                }
             }
         }
+        let hurries = self.is_crowded() && self.cx.spec().role != Role::Rover;
+        self.storage.stowing.cut_short = self.end_turn(hurries);
         self.storage.stowing.next_turn = self.cx.now + TURN_GAP;
-        if has_work(self) {
-            self.cx.wake_at(self.storage.stowing.next_turn);
-        }
+        self.storage.stowing.items_left = self.storage.shelf.item_count;
     }
 }

@@ -68,6 +68,7 @@ impl World {
         let process = self.process(id);
         process.writer.barrier.step(&writes, now);
         if !writes.is_empty() {
+            process.vault.note_unsynced(&writes, true);
             process.writer.unsynced.push_back(writes);
         }
         for receipt in std::mem::take(&mut process.receipts) {
@@ -193,6 +194,7 @@ impl World {
 
     fn write(&mut self, id: NodeId, writes: Vec<Write>) {
         let vault = self.process(id).vault.clone();
+        vault.note_unsynced(&writes, false);
         for write in &writes {
             match *write {
                 Write::Append { bytes, .. } => self.unstage(id, bytes),
