@@ -35,9 +35,9 @@ These are costs and gaps in the checks:
 - The swarm plays the core, and so exercises nothing that only the daemon or the store does: kept inputs, the hash of a program after each run, spare stores, and the opening of a device's files.
 - Swarm seeds 2040000003, 2040000049, 2040000065 and 2040000066 pass, in 52, 130, 197 and 16 CPU seconds of a release build. The first has 1,387 crashes, and a quarter of its time goes into starts. Its trace shows no loop. The others were not traced.
 - In swarm seeds 2040000003 and 2040000035 most nodes spoil runs at once, and a steady kind is then said to vary. No check can tell those apart, so the audit does not judge that word once two faults are a quarter of like nodes, or a node without a like has had one.
-- With 2 million sealed names, `status PLAN` took 8.5 s on a loaded machine. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
+- `status PLAN` takes a CPU second for each million sealed names. With a revised plan of 200,000 tasks, `status` takes [0.7 s](../decisions/status-of-a-revised-plan.md) of CPU, where 0.6.0 took 0.45 s.
 - With 183 links that are always up, a simulated sol of 20,000 tasks did not end in 260 CPU seconds of a test build. About half is [the exchange of state](../decisions/bystanders.md#the-floor-and-what-is-left).
-- Putting again 10,000 names that a rover has drained and deleted takes it 12 to 14 CPU seconds, where 0.6.0 took 3. Each lookup seems to decode a whole page of the book.
+- Putting again, in random order, names that a rover has drained [decodes a page of the book for each](../decisions/stores-that-keep-pace.md#what-stands-in-the-way).
 - The tests of rehearsals with real programs use links too slow for promise 5 to be audited, and assert no deadline. Only the rehearsals with stand-ins do.
 
 [Swarm seed 3002730079](seeds-that-still-fail.md) passes by now, which may be only a shift. Its failure was not traced, and has no test.
