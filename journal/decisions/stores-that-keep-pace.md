@@ -83,3 +83,8 @@ The goal was 12 times the cost for ten times the size.
 - **A rover that stows still pays more than 0.6.0:** 6.3 and 5.4 CPU seconds for 400,000 puts, against 3.8 and 3.7. Writing the stowage is 17% of its profile, and the rest is spread thin. Nothing was changed.
 - **Waking keeps its pace of 1,000 items a second.** A burst is now stowed sooner, so a repair or a retirement just after one is slower than it was from memory. That was not timed.
 - An open plan of 200,000 stowed inputs at a start, and `put --each`, were not timed. The second takes the path of the repeated puts.
+
+## Sixty new swarm seeds
+
+Of 4100000000 to 4100000059, one failed, in a build that had other changes of the same day too. In 4100000036 a lander's disk of 985 MB is 98 kB over its size, while pieces of letters pour into its spool.
+The seed passes at 5a9f84ea, and in a slightly earlier build with changes 1 to 5, so it needs a shift to show. That lander never hurries a turn in the trace. The cause was not found.
