@@ -9,6 +9,8 @@ use crate::policy::{Freight, LaneId};
 
 /// The most tasks whose inputs are looked up in one step.
 const SORTED_TASKS: usize = 16_384;
+/// A pack that leads this many ready tasks has enough for several peers.
+const HOT_TASKS: usize = 128;
 
 /// Ready work in the order in which a peer should get it: in each lane, the most work for the bytes
 /// that must cross first, and then from the back.
@@ -47,23 +49,27 @@ impl WorkMut<'_> {
         Some(self.lookup().locate(&lead)?.1.pack)
     }
 
-    /// Leaves out what is on its way to another peer.
+    /// Leaves out what is on its way to another peer, unless that is hot. Then the first to have it gets
+    /// the tasks that both were to get, and the other gets some in its next round.
     pub(super) fn lading(&self, to: NodeId) -> Lading<'_> {
-        let bytes = |pack: PackId, noted: u64| {
+        let bytes = |pack: PackId, group: &Group| {
             // Its maker keeps a pack for as long as it has room.
             let has = pack.start.node == to || self.peer_has(to, pack);
             let is_earmarked =
                 || self.work.earmarks.values().any(|it| it.waiting_for(pack).is_some());
             match has {
                 true => Some(0),
-                false if is_earmarked() => None,
+                false if group.tasks.len() < HOT_TASKS && is_earmarked() => None,
                 false => Some(
-                    self.storage.shelf().in_memory(pack).map_or(noted, |stored| stored.usage.bytes),
+                    self.storage
+                        .shelf()
+                        .in_memory(pack)
+                        .map_or(group.pack_bytes, |stored| stored.usage.bytes),
                 ),
             }
         };
         let groups = self.agenda.groups.iter().filter_map(|(lane, pack, group)| {
-            let bytes = pack.map_or(Some(0), |pack| bytes(pack, group.pack_bytes))?;
+            let bytes = pack.map_or(Some(0), |pack| bytes(pack, group))?;
             let depth = self.agenda.depth(lane);
             let [work, bytes] = [group.work, bytes].map(|it| (it as f64 * depth) as u64);
             Some((Freight { lane, work, bytes }, group))
