@@ -46,6 +46,7 @@ impl Node {
         self.deliver();
         let is_old = last.is_none_or(|last| last / PROFILE_LIFE != self.cx.now / PROFILE_LIFE);
         self.transport_mut().publish_profile(is_old);
+        self.transport_mut().tell_steadiness();
         self.transport_mut().tidy_shipments();
         self.transport_mut().renew_send_queues();
         self.names_mut().review_wants();

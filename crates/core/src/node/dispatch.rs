@@ -194,7 +194,10 @@ impl Node {
             ShardKey::Checks(node) => self.work_mut().card_changed(node),
             ShardKey::Trust(node) => self.work_mut().trust_changed(node),
             ShardKey::OldChecks(_) | ShardKey::OldTrust(_) => {}
-            ShardKey::Profile(node) => self.storage_mut().profile_changed(node),
+            ShardKey::Profile(node) => {
+                self.storage_mut().profile_changed(node);
+                self.work_mut().profile_changed(node);
+            }
             ShardKey::Troubles(_) | ShardKey::Saved(_) => {}
         }
     }

@@ -16,6 +16,7 @@ impl Node {
         self.follow_estimates_in_time();
         self.file_backlog_in_time();
         self.transport_mut().publish_waits_in_time();
+        self.work_mut().claim_from_vanished_in_time();
         self.plans_mut().repeat_in_time();
         self.deliver();
         self.storage_mut().take_up_queued();

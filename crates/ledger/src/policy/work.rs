@@ -139,6 +139,8 @@ pub struct Orphan {
     pub span: Millis,
     /// How long ago the last lease ended.
     pub overdue: Millis,
+    /// All the holder's [steady links](crate::ledger::steadiness) have broken, and no word of it has followed.
+    pub has_vanished: bool,
     /// The lead inputs were made here, and the tokens never came: the holder cannot run them.
     pub misplaced: bool,
     /// Of the nodes to which the results are to be delivered, the one that was last heard of.

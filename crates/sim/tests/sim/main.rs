@@ -46,6 +46,7 @@ mod sleep;
 mod stalls;
 mod standing;
 mod stowing;
+mod stragglers;
 mod swarm;
 mod terms;
 mod third_copies;

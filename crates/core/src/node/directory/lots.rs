@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Directory;
 use super::anchors::anchors;
@@ -57,6 +57,8 @@ impl Directory {
         let dealt_tasks = (known.plan.task_count() / lots_to_deal).clamp(1, LOT_TASKS);
         let can_work = |&node: &NodeId| cx.fleet.node(node).slots > 0 && !cx.is_retired(node);
         let anchors = anchors(&known.plan, |name| self.expected_home(cx, shelf, name, &names));
+        let steady =
+            FxHashSet::from_iter(cx.fleet.ids().filter(|&it| cx.ledger.has_steady_links(it)));
         let mut cuts: Vec<Cut> = Vec::new();
         for block in known.plan.blocks() {
             let urgency = known.block_urgency(block);
@@ -79,7 +81,10 @@ impl Directory {
                     .filter(can_work)
                     .filter(|&node| !demand.rules_out(node));
                 let (site, anchored) = (anchor.or(expected), anchor.is_some());
-                let most = if has_inputs || site.is_some() { LOT_TASKS } else { dealt_tasks };
+                // Where a loss can be told at once, no lease should be long for the size of its lot.
+                let is_steady = steady.contains(&site.unwrap_or(cx.me));
+                let is_dealt = !has_inputs && site.is_none();
+                let most = if is_dealt || is_steady { dealt_tasks } else { LOT_TASKS };
                 let takes_it = |cut @ Cut { lot, tasks, .. }: &Cut| {
                     (lot.site, lot.urgency, lot.has_inputs) == (site, urgency, has_inputs)
                         && (cut.anchored, cut.rides) == (anchored, rides)

@@ -61,6 +61,8 @@ pub struct Meetings {
     /// The sum of the squares of the gaps between meetings, in seconds.
     gaps_squared: u64,
     longest_gap: Millis,
+    /// What this node tells of its last session, if that was steady and broke.
+    pub word_of_loss: Option<u64>,
     /// What it last said of itself, and when on the local clock.
     pub gauges: Option<(Gauges, Millis)>,
 }
@@ -77,7 +79,7 @@ impl Contacts {
         let first = Meetings { gap_from: Some(0), ..Meetings::default() };
         let meetings = self.meetings.entry(peer).or_insert(first);
         let gap = meetings.gap_from.take().map_or(0, |from| (now - from) / SECOND);
-        meetings.parted = None;
+        (meetings.parted, meetings.word_of_loss) = (None, None);
         meetings.gaps_squared += gap * gap;
         meetings.longest_gap = longest.max(open);
         meetings.count += 1;
@@ -126,6 +128,10 @@ impl Contacts {
             return Gaps { open: earlier.open.saturating_add(now), ..earlier };
         };
         Gaps { open: gap_from.map_or(0, |from| now - from), longest: *longest_gap }
+    }
+
+    pub fn longest_gap(&self, node: NodeId, now: Millis) -> Millis {
+        self.gaps(node, self.watch.read(now)).longest
     }
 
     /// For each neighbour, the mean wait from a random moment.

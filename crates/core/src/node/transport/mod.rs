@@ -5,6 +5,7 @@ mod mail;
 mod peers;
 mod pushing;
 mod sending;
+mod steadiness;
 mod transfer_records;
 mod waits;
 mod weighing;

@@ -103,6 +103,7 @@ impl TransportMut<'_> {
                 rate,
             );
             self.cx.sync.close(peer);
+            self.note_break(peer, self.cx.now - gone.since);
 
             for pack in gone.send_queue.window.packs() {
                 self.note_cut(peer, pack);
@@ -271,7 +272,8 @@ impl TransportMut<'_> {
             slots: self.slots.slot_count(self.cx),
             queued_tasks: self.agenda.len() as u32,
             written_min: (self.cx.mission_time() / MINUTE) as u32,
-            figures: (self.storage.thirds().profile(self.cx, self.neighbours))
+            figures: self
+                .with_steadiness(self.storage.thirds().profile(self.cx, self.neighbours))
                 .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
                 .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
                 .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE))

@@ -2,10 +2,12 @@
 
 mod chains;
 mod renewing;
+mod vanishing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+pub use self::vanishing::Vanishings;
 use super::WorkMut;
 use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
@@ -156,7 +158,7 @@ impl WorkMut<'_> {
             cx.clocks.beacons(cx.now).any(|it| it.start.node == cx.me && it.start != cx.start);
         let summary = self.summary();
         let (view, is_busy) = (summary.view(), self.agenda.has_ready());
-        let mut all = Vec::new();
+        let (mut all, mut patience) = (Vec::new(), BTreeMap::new());
         for (plan, known) in plans.open_in_turn(cx.mission_time()) {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
             let cells = |&number: &u32| cx.ledger.tasks(plan, BatchId { plan, number }.tasks());
@@ -168,6 +170,13 @@ impl WorkMut<'_> {
                     untimed.extend(cell.leases.iter().map(|lease| lease.clock));
                     continue;
                 };
+                let ask = || cx.policy.borrow().patience(&view, holder);
+                let share = *patience.entry(holder).or_insert_with(ask);
+                let age = view.now.saturating_sub(known.header.submitted).max(since) as f64;
+                let is_early = |(_, block): (_, &Block)| age < share * block.urgent_deadline as f64;
+                if share > 0.0 && known.plan.by_block(tasks.clone()).all(is_early) {
+                    continue;
+                }
                 // Most are other nodes' business, since their inputs are elsewhere.
                 if !known.may_have_lead(tasks.clone())
                     && holder != cx.me
@@ -226,6 +235,7 @@ impl WorkMut<'_> {
                 span,
                 reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
+                has_vanished: self.has_vanished(holder),
                 is_step: known.step_before(tasks.start).is_some(),
                 misplaced: self.is_misplaced(known, tasks.start, cell),
                 complete: inputs == Inputs::All,

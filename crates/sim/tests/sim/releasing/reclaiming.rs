@@ -200,8 +200,13 @@ fn known_issue_data_that_two_nodes_rescue_is_stored_once_on_each() {
 #[test]
 #[should_panic(expected = "the rover keeps it")]
 fn known_issue_released_data_that_a_rover_rescues_goes_though_one_relay_is_full() {
+    // It is a race, which two seeds in three show.
+    (0..6).for_each(rescued_data_goes_though_one_relay_is_full);
+}
+
+fn rescued_data_goes_though_one_relay_is_full(seed: u64) {
     const NAME: &str = "raw/frame";
-    let script = Script::new().rovers(1, "2 GB").nodes("relay", 2, "storage = '400 MB'");
+    let script = Script::new().seed(seed).rovers(1, "2 GB").nodes("relay", 2, "storage = '400 MB'");
     let mut world = script.with(&release(1, "raw/").replace("lander-1", "relay-1")).start();
     let all @ [rover, near, far] = world.ids(["rover-1", "relay-1", "relay-2"]);
     world.connect_all(&all, FAST);
