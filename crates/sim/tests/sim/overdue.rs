@@ -75,6 +75,20 @@ fn with_third_copies_only_what_is_left_on_one_disk_is_copied_and_as_soon() -> Ou
     Ok(())
 }
 
+/// The seed decides whose review is the first to find the lander overdue.
+#[test]
+fn further_copies_do_not_go_to_every_rover_that_has_yet_to_miss_the_keeper() -> Outcome {
+    for seed in 0..12 {
+        let (mut world, nodes) = at_rest(Script::new().seed(seed), 2)?;
+        world.inject(nodes[4], FaultKind::Destroy);
+        assert!(world.wait_for(2 * HOUR, is_repaired)?, "seed {seed}");
+        world.run_for(HOUR)?;
+        let copies = world.payload_bytes() / ITEM_BYTES - ITEMS;
+        assert!(copies <= ITEMS + ITEMS / 4, "seed {seed}: {copies} copies");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_lander_that_is_cut_off_with_a_team_copies_nothing() -> Outcome {
     let (mut world, nodes) = at_rest(Script::new(), 3)?;
