@@ -96,6 +96,31 @@ fn a_slow_scout_leaves_its_chain_to_a_fast_neighbour_at_once() -> Outcome {
 }
 
 #[test]
+fn a_scout_that_is_far_too_slow_starts_none_of_a_burst_of_frames() -> Outcome {
+    for (frames, home) in [(4, "rover-1"), (8, "lander-1")] {
+        // One mesh would take the scout over twelve minutes. Long tasks keep the fleet's pace slow.
+        let due = HOUR + 10 * MINUTE;
+        let mesh = |k| task(&format!("mesh/{k}"), &format!("frame/{k}"), 30, due, 9);
+        let map = task("map", &format!("mesh/{{1..{frames}}}"), 30, due, 9);
+        let bulk = task("rocks/{1..100}", "never", 3_600, 20 * HOUR, 3);
+        let drive = String::from_iter((1..=frames).map(mesh)) + &map;
+        let mut world = team(0.04, 0.25).submit(home, &drive).submit("lander-1", &bulk).start();
+        let nodes = everyone(&world);
+        world.connect_all(&nodes[1..], FAST);
+        world.run_until(48 * MINUTE)?;
+        world.connect_all(&nodes[..2], FAST);
+        for k in 1..=frames {
+            world.run_until(HOUR + k * 3 * SECOND)?;
+            world.put_now(nodes[0], &format!("frame/{k}"), 2 * MB)?;
+        }
+        world.run_until(due)?;
+        assert!(world.audit().is_final("map"), "{frames} frames");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_near_miss_of_the_highest_priority_does_not_wait_for_the_bulk() -> Outcome {
     let long = task("map/0", "frame/0", 1_200, 2 * HOUR, 9);
     for (drive, within) in [(chain(0, 2 * HOUR), 15 * MINUTE), (long, 35 * MINUTE)] {
