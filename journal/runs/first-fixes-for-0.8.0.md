@@ -66,7 +66,8 @@ The changelog has a step for each change that can break a program. These are the
 | [The hasty retrial](../bugs/open-without-a-test.md) has lost its failing test, and the forgotten name has a script in place of its seed | Weaker |
 
 Second readers found nine tests that had become weaker, and [they were restored](checks-changed-for-0.8.0.md). These later changes had no second reader: `grants::gaps` now expects an unsure run where it expected no result,
-`many_small_inputs_…` states more memory, and the test of copied keys leaves out the notes of mounts. Abstaining witnesses and the hold beside an unread rival only withhold votes, and have no model check.
+`many_small_inputs_…` states more memory, and the test of copied keys leaves out the notes of mounts. Abstaining witnesses and the hold beside an unread rival only withhold votes, and had no model check.
+The first now has one, which fails if such a witness answers. The second has none, since the model has only one plan.
 
 Not every new test was seen to fail without its fix. For these, only a script showed the bug: long listings, the search in turns, chained plans' status, the two late disks, unread rivals,
 `--ran-on` across revisions, a second `distrust`, another kernel, late tasks in the metrics, rot in an item that is sent in parts, and a changed file in `/etc` that stops long tasks.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use corvid_core::fleet::{Escrow, Fleet, NodeSpec, Place, Role};
+use corvid_core::fleet::{Escrow, Fleet, NodeSpec, Place, Role, Since};
 use corvid_core::ids::NodeId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -61,7 +61,7 @@ fn a_plan_goes_to_the_narrowest_panel_that_covers_its_nodes() {
 
 #[test]
 fn every_fleet_file_that_can_read_a_plan_gives_it_the_same_default_panel() {
-    let mut local = 0;
+    let (mut local, mut widened) = (0, 0);
     for seed in 0..2_000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (basins, teams) = (rng.random_range(1..4), rng.random_range(1..9));
@@ -76,6 +76,24 @@ fn every_fleet_file_that_can_read_a_plan_gives_it_the_same_default_panel() {
         let near = BTreeSet::from_iter(near.map(NodeId));
         let whole = fleet(&nodes, founders);
         let panel = whole.witnesses_for(&[], &near);
+        let electors = |fleet: &Fleet, witnesses: &[NodeId]| {
+            let escrow = Escrow { since: Since::FoundingBySix, ..fleet.escrow.clone() };
+            Fleet { escrow, ..fleet.clone() }.electors(witnesses)
+        };
+        let team = whole.team_of(*near.first().unwrap()).unwrap_or_default();
+        for witnesses in [&panel[..], &team[team.len().saturating_sub(5)..]] {
+            let (all, last) = (electors(&whole, witnesses), witnesses.iter().max());
+            assert_eq!(whole.electors(witnesses), witnesses, "seed {seed}: a running fleet");
+            assert!(all.starts_with(witnesses) && BTreeSet::from_iter(&all).len() == all.len());
+            for size in founders.max(last.map_or(0, |it| it.index() + 1))..nodes.len() {
+                assert_eq!(
+                    electors(&fleet(&nodes[..size], founders), witnesses),
+                    all,
+                    "seed {seed}"
+                );
+            }
+            widened += usize::from(all != witnesses);
+        }
         for size in founders.max(near.last().unwrap().index() + 1)..nodes.len() {
             let earlier = fleet(&nodes[..size], founders);
             assert_eq!(earlier.witnesses_for(&[], &near), panel, "seed {seed}, {size} nodes");
@@ -88,4 +106,5 @@ fn every_fleet_file_that_can_read_a_plan_gives_it_the_same_default_panel() {
         }
     }
     assert!(local > 500, "only {local} plans went to a team or basin");
+    assert!(widened > 100, "only {widened} panels had further electors");
 }

@@ -67,6 +67,9 @@ pub(crate) fn conflict(old: &Fleet, new: &Fleet) -> Option<String> {
     if are_gained(old, new) && new.escrow.since == Since::Handover {
         return None;
     }
+    if old.escrow.since == Since::FoundingBySix && new.escrow.since != old.escrow.since {
+        return Some("it lets other nodes open the first terms of teams".into());
+    }
     let mut kept = old.ids().zip(&new.nodes).filter(|(node, it)| old.node(*node).name == it.name);
     let (_, moved) = kept.find(|&(node, _)| old.place(node) != new.place(node))?;
     Some(format!("it gives {} another basin or team", moved.name))

@@ -201,8 +201,11 @@ impl Setup {
         };
         // `init` does this for a fleet that it makes. In any other, only the nodes of a rehearsal
         // are sure to have one forecast from first to last.
-        if settings.rehearsal.is_some() && !was_made && fleet.group_by(&forecast) {
-            fleet.escrow.since = Since::Founding;
+        if settings.rehearsal.is_some() && !was_made {
+            if fleet.group_by(&forecast) {
+                fleet.escrow.since = Since::Founding;
+            }
+            fleet.found();
         }
         let clock_fault = settings.clock_fault()?;
         let (fleet, forecast) = (Arc::new(fleet), Arc::new(forecast));

@@ -181,6 +181,9 @@ impl<'a> Deployment<'a> {
             record.forecast = Some(name.clone());
             copies.push((name, source));
         }
+        if is_new {
+            fleet.found();
+        }
 
         let revoked = Revoked::load(&dir.join(REVOKED))?;
         let (settings, new_keys, charter, amended) = Default::default();

@@ -100,6 +100,23 @@ fn no_later_file_moves_a_node_or_changes_a_panel() {
 }
 
 #[test]
+fn only_a_fleet_that_begins_with_a_team_of_five_has_six_electors_and_it_keeps_them() {
+    let small = fleet("team='a'", "team='b'");
+    let large = small.clone() + &block("r{6..7}", "rover", "team='b'");
+    for (first, since) in [(&small, Since::Founding), (&large, Since::FoundingBySix)] {
+        let desk = Desk::new();
+        for text in [first, &large] {
+            desk.init(text, false).unwrap();
+            assert_eq!(desk.escrow().unwrap().since, since);
+        }
+        fs::write(desk.settings().fleet, &large).unwrap();
+        for _ in 0..2 {
+            assert_eq!(desk.escrow().unwrap().since, since);
+        }
+    }
+}
+
+#[test]
 fn a_misplaced_key_is_refused() {
     for (text, cause) in [
         (fleet("basin='x'\nteam='a'", "team='a'"), "the same `basin`"),

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use corvid_core::fleet::{Fleet, Place, Role};
+use corvid_core::fleet::{Fleet, Place, Role, Since};
 use corvid_core::ids::{Hash, NodeId, TaskId};
 use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::ledger::ShardKey;
+use corvid_core::ledger::terms::PanelId;
 use corvid_core::needs::Needs;
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
@@ -67,9 +68,38 @@ fn a_team_accepts_though_one_of_its_rovers_was_off_as_the_cut_began() {
 }
 
 #[test]
-#[should_panic(expected = "left: 0")]
-fn known_issue_a_team_accepts_though_that_rover_was_off_for_hours() {
+fn a_team_accepts_though_that_rover_was_off_for_hours() {
     assert_the_team_accepts(with_a_rover_away_for(3 * HOUR));
+}
+
+#[test]
+#[should_panic(expected = "left: 0")]
+fn known_issue_so_it_does_if_another_restarts_too() {
+    let mut bench = with_a_rover_away_for(3 * HOUR);
+    (3..NODES).for_each(|node| isolate(&mut bench, node));
+    restart(&mut bench, 4);
+    assert_the_team_accepts(bench);
+}
+
+#[test]
+fn three_rovers_open_the_first_term_of_five_only_if_none_has_the_file_of_a_fleet_with_six_electors()
+{
+    for signed in [0, 2] {
+        let place = Place { basin: None, team: Some("team".into()) };
+        let mut bench = bench_with(|fleet| {
+            fleet.nodes[1].role = Role::Rover;
+            fleet.escrow.places = (1..6).map(|node| (NodeId(node), place.clone())).collect();
+        });
+        Arc::make_mut(&mut bench.fleet).escrow.since = Since::FoundingBySix;
+        (2..2 + signed).for_each(|node| bench.restart(node, Disk::new()));
+        bench.link_among(1..4);
+        run_for(&mut bench, HOUR);
+        let panel = PanelId::of(&[3, 2, 1, 0].map(NodeId));
+        let is_open = |node: usize| {
+            bench.hosts[node].node.ledger().terms(panel).is_some_and(|it| it.opened().is_some())
+        };
+        assert_eq!([1, 2, 3].map(is_open), [signed == 0; 3]);
+    }
 }
 
 /// Two rovers of the team leave so far apart. The third stays with all other nodes.

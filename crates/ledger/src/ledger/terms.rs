@@ -21,6 +21,12 @@ impl PanelId {
     pub fn of(witnesses: &[NodeId]) -> Self {
         Self(digest_of(&witnesses).to_le_bytes())
     }
+
+    /// Its witnesses, with which its electors begin.
+    pub fn witnesses_among(self, electors: &[NodeId]) -> &[NodeId] {
+        let mut firsts = (0..=electors.len()).rev().map(|count| &electors[..count]);
+        firsts.find(|first| Self::of(first) == self).unwrap_or(electors)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,8 +64,9 @@ pub struct Base {
 /// What is known of one panel's terms. It always travels whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
-    /// Until a base is known they stand for the term before the first.
-    pub witnesses: Vec<NodeId>,
+    /// The witnesses, and any [others](crate::fleet::Fleet::electors) that answer for the first term.
+    /// Until a base is known they stand for the term before it.
+    pub electors: Vec<NodeId>,
     /// The highest.
     pub base: Option<Base>,
     /// The terms above the base, sorted. Any of them may have opened, unless its proposer has
@@ -69,8 +76,8 @@ pub struct Terms {
 
 impl Lattice for Terms {
     fn join(&mut self, other: &Self) {
-        if other.witnesses > self.witnesses {
-            self.witnesses.clone_from(&other.witnesses);
+        if other.electors > self.electors {
+            self.electors.clone_from(&other.electors);
         }
         if other.opened() > self.opened() {
             self.base.clone_from(&other.base);
@@ -174,8 +181,8 @@ impl Term {
 }
 
 impl Terms {
-    pub fn of(witnesses: Vec<NodeId>) -> Self {
-        Self { witnesses, ..Self::default() }
+    pub fn of(electors: Vec<NodeId>) -> Self {
+        Self { electors, ..Self::default() }
     }
 
     pub fn opened(&self) -> Option<&Term> {
@@ -202,16 +209,16 @@ impl Terms {
         self.highest().filter(|term| term.seats.contains(&start)).map(|term| term.id)
     }
 
-    /// The nodes that vote now, or the witnesses if no term is known.
+    /// The nodes that vote now, or the electors if no term is known.
     pub fn voters(&self) -> Vec<NodeId> {
         let members = |term: &Term| term.members().map(|(start, _)| start.node).collect();
-        self.highest().map_or_else(|| self.witnesses.clone(), members)
+        self.highest().map_or_else(|| self.electors.clone(), members)
     }
 
     /// The nodes whose answers can help the next term to open.
     pub fn parties(&self) -> BTreeSet<NodeId> {
         let starts = self.live().flat_map(|term| term.seats.iter().chain([&term.proposer]));
-        let founders = self.witnesses.iter().copied().filter(|_| self.base.is_none());
+        let founders = self.electors.iter().copied().filter(|_| self.base.is_none());
         starts.map(|start| start.node).chain(founders).collect()
     }
 
@@ -244,7 +251,7 @@ impl Terms {
         };
         let is_void =
             |term: &Term| answered(term.proposer.node) == Some(term.proposer) && never_opened(term);
-        let founders = || Vec::from_iter(self.witnesses.iter().map(|&node| (word(node, None), 1)));
+        let founders = || Vec::from_iter(self.electors.iter().map(|&node| (word(node, None), 1)));
         let mut lower = self.proposed.iter().filter(|term| limit.is_none_or(|id| term.id < id));
         self.opened().map_or_else(|| is_settled(&founders()), by_members)
             && lower.all(|term| is_void(term) || by_members(term))
@@ -336,7 +343,7 @@ impl Candidacy {
                     findings.join(&told.findings);
                 }
                 let base = Base { term: term.clone(), findings: terms.testify(findings).findings };
-                Terms { base: Some(base), ..Terms::of(terms.witnesses.clone()) }
+                Terms { base: Some(base), ..Terms::of(terms.electors.clone()) }
             },
         )
     }

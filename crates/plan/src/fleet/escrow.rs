@@ -20,6 +20,8 @@ use crate::ids::NodeId;
 const TEAM_SHARE: usize = 4;
 /// Enough to open a first term without the fourth witness.
 pub const TEAM_WITNESSES: usize = WITNESSES - 1;
+/// Four of them open a first term, as four of five must. With a seventh it would take five.
+const ELECTORS: usize = 6;
 
 /// Where a node belongs. Those without a basin share one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +40,10 @@ pub enum Since {
     Handover,
     /// It began under a release without places, and has gained none.
     Never,
+    /// As `Founding`, and its teams of five or more have six [electors](Fleet::electors). A release
+    /// that would let three witnesses open their first term cannot read this.
+    #[serde(rename = "founding-by-six")]
+    FoundingBySix,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +62,38 @@ impl Fleet {
     pub fn place(&self, node: NodeId) -> &Place {
         static NOWHERE: Place = Place { basin: None, team: None };
         self.escrow.places.get(&node).unwrap_or(&NOWHERE)
+    }
+
+    /// Call for a fleet that has never run, once it has its places.
+    pub fn found(&mut self) {
+        let is_large = |place| self.team_at(place).len() >= ELECTORS - 1;
+        if BTreeSet::from_iter(self.escrow.places.values()).into_iter().any(is_large) {
+            self.escrow.since = Since::FoundingBySix;
+        }
+    }
+
+    /// The nodes whose answers open the first term of these witnesses, who come first.
+    ///
+    /// For a team's panel, or five of a team that a plan names, they are five rovers and a lander. So
+    /// a team that is cut off can spare any one rover, and one that meets its lander any two.
+    pub fn electors(&self, witnesses: &[NodeId]) -> Vec<NodeId> {
+        let six = || {
+            let known = self.known_with(*witnesses.iter().max()?);
+            let others = if witnesses.len() == ELECTORS - 1 && self.are_of_one_team(witnesses) {
+                let place = self.place(witnesses[0]);
+                let mut panel = self.team_panel(place, known)?;
+                panel.sort_by_key(|&node| self.place(node) == place);
+                panel
+            } else {
+                self.team_with_panel(witnesses)?
+            };
+            let is_added = |node: &NodeId| node.index() < known && !witnesses.contains(node);
+            let added = others.into_iter().filter(is_added);
+            let all = Vec::from_iter(witnesses.iter().copied().chain(added).take(ELECTORS));
+            (all.len() == ELECTORS).then_some(all)
+        };
+        let six = (self.escrow.since == Since::FoundingBySix).then(six).flatten();
+        six.unwrap_or_else(|| witnesses.into())
     }
 
     /// The first witnesses of a plan that names these, and whose tasks are `near` those.
@@ -114,6 +152,11 @@ impl Fleet {
             self.place(node).team.is_some() && mates.count() >= TEAM_WITNESSES
         };
         self.team_of(*witnesses.iter().find(is_shared)?)
+    }
+
+    pub fn are_of_one_team(&self, nodes: &[NodeId]) -> bool {
+        let place = nodes.first().map(|&node| self.place(node)).filter(|it| it.team.is_some());
+        place.is_some_and(|place| nodes.iter().all(|&node| self.place(node) == place))
     }
 
     fn team_at(&self, place: &Place) -> Vec<NodeId> {

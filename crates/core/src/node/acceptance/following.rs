@@ -13,6 +13,8 @@ use crate::node::directory::due;
 /// The nodes that take seats before any others.
 pub struct Circle {
     pub nodes: Vec<NodeId>,
+    /// Those of them that are a team's rovers, if the seats are with a team.
+    pub mates: Vec<NodeId>,
     /// How many members the term should have.
     pub size: usize,
     /// Those that keep their seats through an ordinary gap. With outsiders in their place, the team could
@@ -21,15 +23,23 @@ pub struct Circle {
 }
 
 impl AcceptanceMut<'_> {
-    /// `plan` is the foremost of the panel of `team`. A team that `submits` plans itself gets its
-    /// seats back once another's plan is no longer under way, since it may be cut off before its next.
-    pub(super) fn circle(&self, team: &[NodeId], plan: Option<PlanId>, submits: bool) -> Circle {
+    /// For the panel of a team, and for one of four or more rovers of a team that a plan names.
+    ///
+    /// `plan` is the panel's foremost. A team that `submits` plans itself gets its seats back
+    /// once another's plan is no longer under way, since it may be cut off before its next.
+    pub(super) fn circle(
+        &self,
+        witnesses: &[NodeId],
+        plan: Option<PlanId>,
+        submits: bool,
+    ) -> Option<Circle> {
         let most = self.cx.habits.quorum.deputies + 1;
         // A small team can do without one outsider even after a restart, and with it bears more
         // losses. In a larger one, an outsider's seat would only slow the vote.
         let of_team = |team: Vec<NodeId>| {
             let mut nodes =
                 Vec::from_iter(team.iter().copied().filter(|&it| !self.cx.is_retired(it)));
+            let mates = nodes.clone();
             let is_awaited = |&node: &NodeId| !self.cx.absences.is_overdue(node);
             let awaited = Vec::from_iter(nodes.iter().copied().filter(is_awaited));
             if nodes.len() <= LEAST_MEMBERS {
@@ -38,20 +48,27 @@ impl AcceptanceMut<'_> {
                 nodes.extend(around.into_iter().find(|node| !team.contains(node)));
             }
             let size = awaited.len() + usize::from(awaited.len() <= LEAST_MEMBERS);
-            Circle { size: size.max(LEAST_MEMBERS).min(most), nodes, awaited }
+            Circle { size: size.max(LEAST_MEMBERS).min(most), nodes, mates, awaited }
+        };
+        let Some(team) = self.cx.fleet.team_with_panel(witnesses) else {
+            let is_team = (LEAST_MEMBERS..=most).contains(&witnesses.len())
+                && self.cx.fleet.are_of_one_team(witnesses)
+                && witnesses.is_sorted()
+                && witnesses != self.cx.fleet.own_panel();
+            return is_team.then(|| of_team(witnesses.into()));
         };
         let followed = plan.filter(|&plan| !submits || self.is_under_way(plan));
         for home in followed.into_iter().flat_map(|plan| self.homes_by_precedence(plan)) {
             if let Some(its_team) = self.cx.fleet.team_of(home) {
-                return of_team(its_team);
+                return Some(of_team(its_team));
             }
             let seen = self.selection().sighting(home);
             if !seen.is_retired && seen.start.is_some() && seen.silence < ORDINARY_GAP {
                 let nodes = [home].into_iter().chain(self.cx.fleet.panel_around(home)).collect();
-                return Circle { nodes, size: most, awaited: Vec::new() };
+                return Some(Circle { nodes, size: most, mates: Vec::new(), awaited: Vec::new() });
             }
         }
-        of_team(team.into())
+        Some(of_team(team))
     }
 
     /// Whether a task of it can still be accepted on time. One that is stuck behind a failure, or

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::AcceptanceMut;
 use super::following::Circle;
 use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting, is_turn_over};
-use crate::fleet::{Fleet, Role};
+use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::{Lattice, Shared};
@@ -233,7 +233,7 @@ impl AcceptanceMut<'_> {
     }
 
     fn review_panel(&mut self, id: PanelId, panel: &mut Panel) {
-        let founding = || Shared::new(Terms::of(panel.witnesses.clone()));
+        let founding = || Shared::new(Terms::of(self.cx.fleet.electors(&panel.witnesses)));
         let terms = self.cx.ledger.terms(id).cloned().unwrap_or_else(founding);
         let opened = terms.opened().map(|term| term.id);
         if panel.opened.0 != opened {
@@ -253,6 +253,15 @@ impl AcceptanceMut<'_> {
         if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
             return;
         }
+        let witnesses = id.witnesses_among(&terms.electors);
+        // A proposer that has lost its signed fleet file must learn of the others before any answer.
+        if terms.base.is_none()
+            && let electors = self.cx.fleet.electors(witnesses)
+            && electors > terms.electors
+        {
+            let terms = Shard::Terms(Shared::new(Terms::of(electors)));
+            return self.cx.ledger.add(ShardKey::Terms(id), terms);
+        }
         if let Some((candidacy, since)) = &panel.candidacy
             && let Some(opened) = self.open_term(id, panel, candidacy, &terms)
         {
@@ -268,8 +277,7 @@ impl AcceptanceMut<'_> {
         };
         self.acceptance.panels.restless.extend(self.cx.heard_by_letter().filter(has_restarted));
         let foremost = panel.foremost.map(|(_, plan)| plan);
-        let team = self.cx.fleet.team_with_panel(&terms.witnesses);
-        let circle = team.map(|team| self.circle(&team, foremost, panel.has_team_plans));
+        let circle = self.circle(witnesses, foremost, panel.has_team_plans);
         let attendance = self.attendance(id, panel, &terms, circle.as_ref(), Starts::Named);
         let (proposal, again) =
             self.weigh_proposal(id, panel, &terms, &attendance, circle.as_ref());
@@ -368,7 +376,7 @@ impl AcceptanceMut<'_> {
             quorum: self.cx.habits.quorum,
             homes: panel.header(&self.cx.ledger).map_or(&[], |header| &header.homes),
             circle,
-            has_outgrown: self.selection().has_outgrown(&terms.witnesses),
+            has_outgrown: self.selection().has_outgrown(&terms.electors),
             term_age: self.cx.now - panel.opened.1,
             restless: &self.acceptance.panels.restless,
             candidates: &|| self.selection().candidates(),
@@ -485,14 +493,14 @@ impl AcceptanceMut<'_> {
             }
             (node, seen)
         };
-        let nodes = terms.parties().into_iter().chain(terms.witnesses.iter().copied());
+        let nodes = terms.parties().into_iter().chain(terms.electors.iter().copied());
         let nodes = nodes.chain(circle.iter().flat_map(|circle| circle.nodes.iter().copied()));
         Attendance::new(
             self.cx.me,
             nodes.map(sight).collect(),
             terms,
             self.neighbours.contacts.well_connected,
-            if circle.is_some() { Role::Rover } else { Role::Lander },
+            circle,
         )
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! These are guesses from who was heard of lately. A wrong one costs time, and never a promise.
 
+mod teams;
+
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +33,7 @@ pub struct Sighting {
     pub is_linked: bool,
     /// The news came by letter.
     pub is_mailed: bool,
+    pub linked_for: Millis,
     pub unlinked_for: Millis,
     pub silence: Millis,
     pub is_retired: bool,
@@ -88,6 +91,8 @@ pub struct Attendance {
     is_steady: bool,
     /// The role of the witnesses that see to the first term.
     founding_role: Role,
+    /// The mates that a team has left behind, though they may not yet count as absent.
+    behind: Vec<NodeId>,
 }
 
 impl Attendance {
@@ -96,9 +101,11 @@ impl Attendance {
         nodes: BTreeMap<NodeId, Sighting>,
         terms: &Terms,
         is_steady: bool,
-        founding_role: Role,
+        circle: Option<&Circle>,
     ) -> Self {
-        let mut attendance = Self { me, nodes, patience: 0, is_steady, founding_role };
+        let founding_role = if circle.is_some() { Role::Rover } else { Role::Lander };
+        let behind = circle.map_or_else(Vec::new, |it| teams::left_behind(&it.mates, &nodes));
+        let mut attendance = Self { me, nodes, patience: 0, is_steady, founding_role, behind };
         // Silence is measured against that of a quorum. So a node that is itself cut off misses
         // nobody, and neither does one in a fleet where all news is slow.
         let is_enough = |&age: &Millis| attendance.are_enough(terms, |seen| seen.silence <= age);
@@ -190,7 +197,8 @@ impl Attendance {
 
     /// The one node that proposes when there is no hurry, so that proposals seldom collide.
     pub fn convener(&self, terms: &Terms) -> Option<NodeId> {
-        self.line(terms).into_iter().find(|&node| self.present(node).is_some())
+        let is_here = |&node: &NodeId| self.present(node).is_some() && !self.behind.contains(&node);
+        self.line(terms).into_iter().find(is_here)
     }
 
     /// How many go before this node, if those linked to it cannot accept as things stand, but could
@@ -212,6 +220,9 @@ impl Attendance {
     pub fn choose_seats(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
         let Quorum { deputies, notes } = choosing.quorum;
         let members = self.choose_members(terms, choosing);
+        if let Some(seats) = self.seats_of_few(&members, terms, choosing) {
+            return seats;
+        }
         let is_named = members.len() > deputies + 1;
         // A smaller term needs fewer votes, so that as many of its members may be cut off.
         let notes = notes.min((members.len() / 2).saturating_sub(1).max(LEAST_NOTES));
@@ -222,7 +233,7 @@ impl Attendance {
     /// The witnesses that are present, then the members that are, then the nearest others. Absent
     /// nodes only make up the least number, unless their team awaits them. A home comes first.
     fn choose_members(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
-        let witnesses = choosing.circle.map_or(&terms.witnesses, |circle| &circle.nodes);
+        let witnesses = choosing.circle.map_or(&terms.electors, |circle| &circle.nodes);
         let voters = terms.voters();
         let is_witness = |node| witnesses.contains(&node);
         let mut known = Vec::from_iter(self.nodes.iter().map(|(&node, &seen)| (node, seen)));
@@ -247,7 +258,7 @@ impl Attendance {
             self.is_present(seen) && (!is_fading || voters.contains(&node))
         };
         // A planner who names few witnesses may want them to accept by themselves.
-        let are_few = terms.witnesses.len() < LEAST_MEMBERS && !choosing.has_outgrown;
+        let are_few = terms.electors.len() < LEAST_MEMBERS && !choosing.has_outgrown;
         let are_all_here = witnesses
             .iter()
             .all(|node| self.nodes.get(node).is_some_and(|it| would_stay(*node, it)));

@@ -5,7 +5,7 @@
 //! The witnesses open a panel's first term, and later terms replace any that are lost.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::seating::{ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role, WITNESSES};
@@ -120,8 +120,11 @@ impl Selection<'_> {
             let is_in_charge = is_lander(me)
                 || panel.iter().all(|&node| !is_lander(node) || is_lost(node))
                 || fleet.team_with_panel(panel).is_some();
-            panel.len() > 1 && panel.contains(&me) && is_in_charge
+            panel.len() > 1 && fleet.electors(panel).contains(&me) && is_in_charge
         });
+        // An urgent plan is told to name its team. In a large fleet, idle panels cost too much for that.
+        let team = fleet.team_of(me).filter(|it| it.len() >= WITNESSES && !self.cx.has_basins());
+        panels.extend(team.map(|team| fleet.witnesses_for(&team, &BTreeSet::new())));
         panels
     }
 
@@ -136,7 +139,7 @@ impl Selection<'_> {
     /// Their terms, without those that are only proposed.
     fn open_terms(&self, witnesses: &[NodeId]) -> Terms {
         let base = self.cx.ledger.terms(PanelId::of(witnesses)).and_then(|it| it.base.clone());
-        Terms { base, ..Terms::of(witnesses.into()) }
+        Terms { base, ..Terms::of(self.cx.fleet.electors(witnesses)) }
     }
 
     /// Whether enough are left of their open term, or else of themselves, to open the next.
@@ -158,7 +161,7 @@ impl Selection<'_> {
         let Some(header) = ledger.header(plan).filter(|_| ledger.retired().next().is_some()) else {
             return false;
         };
-        let founding = Terms::of(header.witnesses.to_vec());
+        let founding = Terms::of(self.cx.fleet.electors(&header.witnesses));
         let terms = ledger.terms_of(plan).map_or(&founding, |terms| &**terms);
         // A member that has restarted counts for less, and no later start makes up for that.
         let answer = |node| {
@@ -294,6 +297,7 @@ impl Selection<'_> {
             start: linked.or(self.cx.clocks.last_heard(node, self.cx.now).map(|(start, _)| start)),
             is_linked: linked.is_some(),
             is_mailed: linked.is_none() && self.cx.postmark(node).is_some(),
+            linked_for: self.neighbours.peers.get(&node).map_or(0, |it| self.cx.now - it.since),
             unlinked_for: self.cx.now - parted.unwrap_or(self.cx.now),
             silence: if linked.is_some() { 0 } else { self.cx.clocks.silence(node, self.cx.now) },
             is_retired: self.cx.is_retired(node),

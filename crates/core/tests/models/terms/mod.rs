@@ -44,6 +44,10 @@ const WEIGHTED: Panel = Panel { seatings: &[&[0, 0, 1, 2, 3]], proposers: &[0, 1
 const SIX: Panel = Panel { nodes: 6, seatings: &[&[0, 0, 1, 2, 3, 4, 5]], ..FOUR };
 /// The same with seven deputies.
 const EIGHT: Panel = Panel { nodes: 8, seatings: &[&[0, 0, 1, 2, 3, 4, 5, 6, 7]], ..FOUR };
+/// Three rovers of a team that are together, and two members that are away or outsiders.
+const CONVOY: Panel = Panel { seatings: &[&[0, 0, 1, 1, 2, 2, 3, 4]], ..FIVE };
+/// Two rovers of a team, a third that is away, and two outsiders.
+const PAIR: Panel = Panel { seatings: &[&[0, 0, 0, 1, 1, 1, 2, 2, 3, 3, 4, 4]], ..FIVE };
 /// Two successors, with members that the first term did not have.
 const MOVING: Panel = Panel {
     nodes: 4,
@@ -101,6 +105,22 @@ fn a_new_term_keeps_what_was_accepted_whichever_disk_is_lost() {
     holds(Panel { restarts: bound(0, 1), ..WEIGHTED });
     holds(Panel { restarts: bound(0, 1), ..bound(THREE, FIVE) });
     holds(Panel { restarts: 0, losses: bound(0, 1), ..bound(FIVE, SIX) });
+}
+
+#[test]
+fn so_it_does_with_a_teams_uneven_seats() {
+    for panel in [CONVOY, PAIR] {
+        holds(Panel { restarts: bound(0, 1), proposers: bound(&[3], &[0, 3]), ..panel });
+    }
+    breaks(flawed(Flaw::LaterStartIsSure, Panel { restarts: 0, ..CONVOY }), TWO_ACCEPTED);
+}
+
+#[test]
+fn a_member_on_its_spare_store_undoes_no_acceptance_though_another_loses_its_disk() {
+    let kinds_of_loss = &[Loss::Hide, Loss::Wipe];
+    let three = Panel { kinds_of_loss, losses: 2, proposers: bound(&[0], &[0, 1]), ..THREE };
+    holds(three);
+    breaks(flawed(Flaw::HiddenAnswers, three), TWO_ACCEPTED);
 }
 
 #[test]
@@ -216,6 +236,8 @@ fn two_notes_go_on_when_one_member_is_destroyed_and_others_restart_but_one_note_
     };
     holds(ailing(FOUR));
     holds(ailing(FIVE));
+    holds(Panel { proposals: 0, ..ailing(CONVOY) });
+    holds(Panel { proposals: 0, ..ailing(PAIR) });
     holds(Panel { proposals: 0, ..ailing(SIX) });
     holds(Panel { proposals: 0, ..ailing(EIGHT) });
     breaks(ailing(THREE), STUCK);
@@ -309,6 +331,55 @@ fn an_answer_counts_only_for_terms_that_the_proposer_knew() {
     let opened = [Action::Open { by: 2, after: Some(4) }];
     let script = [&answered[..], &forgotten, &accepted, &opened].concat();
     breaks_by(Flaw::UnnamedTermCounts, STAGE, &script);
+}
+
+/// How many groups with node 0 can open a first term, and whether two results can then be accepted.
+/// After that group's, any node loses its disk, and the last node proposes with any other group.
+fn rival_foundings(panel: Panel) -> (usize, bool) {
+    let last = panel.nodes - 1;
+    let answers = |group: usize, to| {
+        (0..=last).filter(move |node| group >> node & 1 == 1).map(move |by| answer(by, to))
+    };
+    let play = |world, script: Vec<Action>| {
+        script.into_iter().try_fold(world, |world, action| panel.after(&world, action))
+    };
+    let founded = Vec::from_iter((0..1 << last).filter_map(|group| {
+        let asked = [propose(0, None, 0)].into_iter().chain(answers(group << 1, 0));
+        play(panel.initial(), asked.chain([open(0), vote(0, 1)]).collect())
+    }));
+    let rivals = (0..1 << last).flat_map(|group| (0..=last).map(move |lost| (group, lost)));
+    let mut ends = rivals.flat_map(|(group, lost)| {
+        // The second proposal makes its term the higher.
+        let asked = [wipe(lost), propose(last, None, 1), propose(last, None, 1)].into_iter();
+        let script = Vec::from_iter(asked.chain(answers(group, 3)).chain([open(last)]));
+        founded.iter().filter_map(move |world| play(world.clone(), script.clone()))
+    });
+    (founded.len(), ends.any(|world| panel.check(&world) == Err(TWO_ACCEPTED)))
+}
+
+#[test]
+fn any_four_of_six_electors_may_open_the_first_term_but_no_three() {
+    let seatings: &[&[usize]] = &[&[0], &[4]];
+    let five = Panel { witnesses: 5, origin: Origin::Unfounded, seatings, proposals: 3, ..FIVE };
+    let six = Panel { nodes: 6, witnesses: 6, ..five };
+    assert_eq!([five, six].map(rival_foundings), [(5, false), (16, false)]);
+    assert!(rival_foundings(flawed(Flaw::FirstStartIsSure, five)).1);
+    assert!(rival_foundings(flawed(Flaw::ElectorsDiffer, six)).1);
+}
+
+#[test]
+fn long_chains_of_a_teams_terms_accept_one_result() {
+    const SEATINGS: &[&[usize]] =
+        &[CONVOY.seatings[0], PAIR.seatings[0], &[2, 2, 3, 3, 4, 4, 0, 5], &[1, 2, 3, 4]];
+    let team =
+        Panel { nodes: 6, witnesses: 6, origin: Origin::Unfounded, seatings: SEATINGS, ..LONG };
+    let mut openings = 0;
+    for seed in 0..bound(60, 6_000) {
+        let (path, outcome) = team.walk(seed);
+        assert_eq!(outcome, Ok(()), "after {path:?}");
+        openings += path.iter().filter(|it| matches!(it, Action::Open { .. })).count();
+    }
+    assert!(openings > 30, "the walks are too tame");
 }
 
 /// The limits of the promise.

@@ -9,7 +9,7 @@ use corvid_core::ids::{PlanId, RunId, StartId};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::task::{Marks, Motion, Round, TaskCell, Vote, is_result};
-use corvid_core::ledger::terms::{Answer, Candidacy, Term, TermId, Terms, majority};
+use corvid_core::ledger::terms::{Answer, Base, Candidacy, Term, TermId, Terms, majority};
 use corvid_core::ledger::voting::Voter;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -64,6 +64,11 @@ pub enum Flaw {
     UnnamedTermCounts,
     LossesOverlap,
     RepairedByAnyBase,
+    /// A bare majority of the electors opens a first term, as if no disk could have been lost yet.
+    FirstStartIsSure,
+    /// The first node takes only the first four for electors.
+    ElectorsDiffer,
+    HiddenAnswers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -78,7 +83,7 @@ pub enum Origin {
 #[derive(Clone, Copy, Debug)]
 pub struct Panel {
     pub nodes: usize,
-    /// The first few nodes.
+    /// The first few nodes, which are the electors.
     pub witnesses: usize,
     pub origin: Origin,
     /// The seats that a proposal may have, by node.
@@ -112,6 +117,8 @@ pub enum Loss {
     Destroy,
     /// An operator retires it, though it lives on. That needs no repair, so it may overlap a loss.
     Retire,
+    /// It runs on a spare store until it restarts. Nothing is lost, so that may overlap a loss too.
+    Hide,
 }
 
 /// Proposals and bases are numbered in the order of writing.
@@ -137,6 +144,8 @@ struct Member {
     candidacy: Option<(Candidacy, Vec<Answer>)>,
     is_destroyed: bool,
     is_retired: bool,
+    /// What lies in the store that it is not running on.
+    hidden: Option<(Shared<Terms>, Shared<TaskCell>)>,
 }
 
 #[derive(Clone, Serialize)]
@@ -184,6 +193,10 @@ impl Member {
     fn restart(&mut self) {
         (self.start, self.candidacy) =
             (start(self.start.node.index(), self.start.nonce[0] + 1), None);
+        if let Some((terms, cell)) = self.hidden.take() {
+            learn(&mut self.terms, &terms);
+            learn(&mut self.cell, &cell);
+        }
     }
 }
 
@@ -284,6 +297,11 @@ impl Panel {
             Action::Repair { with } => return self.repair(world, world.written.get(with)?),
         };
         let mut me = Some(&world.members[by]).filter(|it| !it.is_destroyed)?.clone();
+        let is_for_terms =
+            matches!(action, Action::Propose { .. } | Action::Answer { .. } | Action::Open { .. });
+        if is_for_terms && me.hidden.is_some() && !self.has(Flaw::HiddenAnswers) {
+            return None;
+        }
         let fact = heard.and_then(|number| world.written.get(number));
         fact.inspect(|fact| learn(&mut me.terms, fact));
         let mut next = world.clone();
@@ -377,6 +395,15 @@ impl Panel {
                     *seat = candidacy.asked[&seat.node];
                 }
             }
+            Some(Flaw::FirstStartIsSure) if terms.base.is_none() => {
+                let seats = terms.electors.iter().map(|node| candidacy.asked[node]).collect();
+                let term = Term { id: STORED, proposer: start(0, 0), seats };
+                terms.base = Some(Base { term, findings: Shared::new(Findings::default()) });
+                candidacy.named.push(STORED);
+            }
+            Some(Flaw::ElectorsDiffer) if terms.highest().unwrap().proposer.node == node(0) => {
+                terms.electors.truncate(4)
+            }
             Some(Flaw::SilenceIsAnAnswer) => {
                 let by = candidacy.asked[&node(0)];
                 let testimony = Some(Terms::default().testify(Findings::default()));
@@ -437,6 +464,13 @@ impl Panel {
         if loss == Loss::Retire {
             return (!std::mem::replace(&mut me.is_retired, true)).then_some(());
         }
+        if loss == Loss::Hide {
+            me.restart();
+            let terms = std::mem::replace(&mut me.terms, Shared::new(self.founding()));
+            let cell = std::mem::replace(&mut me.cell, Shared::new(TaskCell::default()));
+            me.hidden = Some((terms, cell));
+            return Some(());
+        }
         let earlier = world.lost.replace(me.start.node.index());
         (earlier.is_none() || self.has(Flaw::LossesOverlap)).then_some(())?;
         me.is_destroyed = loss == Loss::Destroy;
@@ -447,7 +481,7 @@ impl Panel {
         match loss {
             Loss::Wipe | Loss::Destroy => me.terms = Shared::new(self.founding()),
             Loss::OldTerms => me.terms = self.initial().members[0].terms.clone(),
-            Loss::OldVotes | Loss::Retire => {}
+            Loss::OldVotes | Loss::Retire | Loss::Hide => {}
         }
         Some(())
     }
@@ -573,7 +607,7 @@ impl Model for Panel {
             let seats = Vec::from_iter(self.seatings[0].iter().map(|&index| start(index, 0)));
             let (proposed, _) = terms.propose(start(0, 0), seats, [], Vec::new()).unwrap();
             let (term, findings) = (proposed.proposed[0].clone(), Shared::new(Findings::default()));
-            terms.base = Some(corvid_core::ledger::terms::Base { term, findings });
+            terms.base = Some(Base { term, findings });
         }
         let terms = Shared::new(terms);
         let voters = if self.origin == Origin::Upgraded { majority(self.witnesses) } else { 0 };
@@ -585,6 +619,7 @@ impl Model for Panel {
             candidacy: None,
             is_destroyed: false,
             is_retired: false,
+            hidden: None,
         };
         let members = (0..self.nodes).map(member).collect();
         let written = Vec::from_iter(terms.base.is_some().then_some(terms));

@@ -71,6 +71,82 @@ fn a_team_that_has_never_met_anyone_else_accepts_its_own_plan() {
     audited(world);
 }
 
+/// The team's own plan, by itself or with a line that names the team as its witnesses.
+fn own_plan(names_team: bool, at: &str) -> Simulation {
+    let line = if names_team { format!("witnesses = {TEAM:?}") } else { String::new() };
+    let plan = format!(
+        "name = 'own'\n{line}\n[[tasks]]\nname = 'own/{{r}}'\neach = {{ r = '9..10' }}\nkind = 'work'\n\
+         inputs = ['raw/own/{{r}}']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '60d'\n\
+         near = 'rover-{{r}}'"
+    );
+    let block = format!("[[submit]]\nat = '{at}'\nnode = 'rover-10'\nplan = 'own.toml'");
+    fleet().file("own.toml", &plan).with(&block).start()
+}
+
+#[test]
+fn any_four_of_a_team_and_its_lander_open_its_first_term() {
+    for names_team in [false, true] {
+        for (first, second) in (0..5).flat_map(|it| (0..it).map(move |other| (it, other))) {
+            let mut world = own_plan(names_team, "1m");
+            let mut present = [&world.ids(["lander-1"])[..], &world.ids(TEAM)].concat();
+            present.remove(first);
+            present.remove(second);
+            world.connect_all(&present, FAST);
+            assert!(accepts(&mut world, present[3], "own/10", 10 * MINUTE), "{present:?}");
+            audited(world);
+        }
+    }
+}
+
+#[test]
+fn a_team_opens_a_term_before_the_first_plan_that_names_it() -> Outcome {
+    let mut world = own_plan(true, "1h");
+    let team = world.ids(TEAM);
+    world.connect_all(&team, FAST);
+    world.run_for(MINUTE)?;
+    keep_only(&mut world, &team[2..]);
+    world.run_until(HOUR)?;
+    assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn three_that_are_left_of_a_team_go_on_through_a_restart_of_each() -> Outcome {
+    // In the longer wait, nodes from outside take the seats of the two that have gone.
+    for (names_team, wait) in [(false, 25 * MINUTE), (true, 25 * MINUTE), (false, 4 * HOUR)] {
+        let mut world = own_plan(names_team, "1m");
+        let (team, mut others) = (world.ids(TEAM), everyone(&world));
+        world.connect_all(&others, FAST);
+        world.run_for(HOUR)?;
+        others.retain(|node| !team[..2].contains(node));
+        keep_only(&mut world, if wait > HOUR { &others } else { &team[2..] });
+        world.run_for(wait)?;
+        keep_only(&mut world, &team[2..]);
+        for &node in &team[2..] {
+            world.inject(node, FaultKind::Crash { lasting: MINUTE });
+            world.run_for(5 * MINUTE)?;
+        }
+        assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE), "{names_team}, {wait}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_team_that_a_plan_names_needs_no_outsider_when_one_is_away_and_the_home_restarts() -> Outcome {
+    let mut world = own_plan(true, "1m");
+    let team = world.ids(TEAM);
+    world.connect_all(&everyone(&world), FAST);
+    world.run_for(HOUR)?;
+    keep_only(&mut world, &team[1..]);
+    world.inject(team[4], FaultKind::Crash { lasting: MINUTE });
+    world.run_for(5 * MINUTE)?;
+    assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
+    audited(world);
+    Ok(())
+}
+
 /// A plan of one task of priority 9, which the script knows and has not submitted yet.
 fn urgent(near: &str) -> Script {
     let plan = format!(
