@@ -4,7 +4,7 @@ import json
 import random
 import time
 
-from .rig import PATIENCE_S, Case, Rig, check
+from .rig import PATIENCE_S, Case, Rig, check, until
 
 HOME, OTHER, ROVER = "lander-1", "lander-2", "rover-1"
 
@@ -200,7 +200,28 @@ def shared(rig: Rig, count: int) -> None:
     check(len(made["inputs"]) == 6, made)
 
 
+def doubts(rig: Rig, count: int) -> None:
+    """A rover is distrusted, and a lander makes all its results again."""
+    rig.init({HOME: 0, OTHER: 4, ROVER: 4})
+    rig.start(HOME, ROVER)
+    submit(rig, block("r/{i}", each={"i": f"1..{count}"}, near=ROVER))
+    reach(rig, accepted=count)
+    rig.start(OTHER)
+    reach(rig, accepted=count)
+
+    def in_doubt() -> int:
+        status = rig.ask(HOME, "status", plan="p")
+        check(status["flagged"] == 0, status)
+        return int(status["in_doubt"])
+
+    with rig.timed("check"):
+        rig.call(HOME, "POST", "trust", {"node": ROVER, "trust": "never"})
+        until(in_doubt)
+        until(lambda: not in_doubt(), 2)
+
+
 CASES = {
+    "doubts": Case(doubts, 3_000),
     "chain": Case(chain, 5_000),
     "rows": Case(rows, 20_000),
     "template": Case(template, 20_000),

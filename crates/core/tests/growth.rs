@@ -209,8 +209,10 @@ fn a_rush_of_single_orders_shares_its_passes_and_the_last_still_lends() {
 fn a_rush_of_corrections_to_the_estimates_of_rows_shares_its_passes() {
     check_growth(1_000, 3, |rows| {
         let mut bench = Bench::new();
-        let row =
-            |i: u64| BlockDef { output_bytes: 1 << (i / 10 % 30), ..block(&format!("r{i}"), 1, &[]) };
+        let row = |i: u64| BlockDef {
+            output_bytes: 1 << (i / 10 % 30),
+            ..block(&format!("r{i}"), 1, &[])
+        };
         bench.submit(0, &plan((0..rows).map(row).collect()));
         let before = bench.hosts[0].node.effort().passed_items;
         for _ in 0..300 {

@@ -255,7 +255,7 @@ impl Node {
         let node = self.inspect(self.cx.now);
         // Repeats read the latest by themselves.
         sampled_inputs(plan).filter(|_| plan.def().repeat().is_none()).find_map(|input| {
-            let latest = node.latest(&input).ok().filter(|latest| *latest != input)?;
+            let latest = node.successor(&input)?;
             Some(format!(
                 "the input {input} has been revised as {latest}; to read the latest of every input, \
                  submit this file again with `--revises`"

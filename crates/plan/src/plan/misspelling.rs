@@ -128,7 +128,8 @@ impl Plan {
         if let Some(table) = &self.table {
             let mut last = None;
             table
-                .all_inputs()
+                .input_texts()
+                .all()
                 .filter(|&it| last.replace(it) != Some(it))
                 .for_each(|it| _ = note(it));
         }

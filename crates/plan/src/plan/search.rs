@@ -77,7 +77,7 @@ impl Plan {
     /// The name of some task that starts with this.
     pub fn output_under(&self, prefix: &str) -> Option<String> {
         if let Some(table) = &self.table {
-            return table.names_under(prefix).next();
+            return table.names().under(prefix).next();
         }
         self.templates.iter().find_map(|block| block.name.first_under(prefix))
     }
@@ -102,7 +102,7 @@ impl Plan {
     /// The name of some input that starts with this.
     pub fn input_under(&self, prefix: &str) -> Option<String> {
         if let Some(table) = &self.table {
-            return table.inputs_under(prefix).next();
+            return table.input_texts().under(prefix).next();
         }
         self.input_templates().find_map(|input| input.first_under(prefix))
     }
@@ -110,7 +110,7 @@ impl Plan {
     /// The names of all inputs that start with this.
     pub fn inputs_under(&self, prefix: &str) -> BTreeSet<String> {
         if let Some(table) = &self.table {
-            return table.inputs_under(prefix).collect();
+            return table.input_texts().under(prefix).collect();
         }
         let mut names = BTreeSet::new();
         for input in self.input_templates() {

@@ -3,10 +3,14 @@
 //! A block with its templates costs about a kilobyte, which suits a block of many tasks. A table
 //! holds each task's strings end to end, and one block for all the neighbours that share the rest.
 
+mod texts;
+
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::texts::Order;
+pub(super) use self::texts::Texts;
 use super::rows::{END, Rows, Urgency};
 use super::weight::TABLE_STRING_BYTES;
 use super::{Block, MAX_OUTPUT_BYTES, MAX_SPAN};
@@ -30,6 +34,7 @@ pub(super) struct Table {
     /// The numbers of the strings that are names, and inputs, sorted by the strings' hashes.
     names: Vec<(u32, u32)>,
     inputs: Vec<(u32, u32)>,
+    orders: [Order; 2],
 }
 
 /// Where a block's strings lie.
@@ -70,7 +75,8 @@ impl Table {
         starts.shrink_to_fit();
         let layouts = lay_out(&rows, blocks, starts.len() - 1)?;
         let tasks = 0..blocks.last().map_or(0, |block| block.tasks.end);
-        let mut table = Self { rows, starts, layouts, names: Vec::new(), inputs: Vec::new() };
+        let (names, inputs, orders) = Default::default();
+        let mut table = Self { rows, starts, layouts, names, inputs, orders };
         table.names = table.index(tasks.clone().map(|task| table.strings_of(task).0));
         table.inputs = table.index(tasks.flat_map(|task| table.strings_of(task).1));
         Some(table)
@@ -212,24 +218,11 @@ impl Table {
         self.find(&self.inputs, name).nth(than).is_some()
     }
 
-    pub fn all_names(&self) -> impl Iterator<Item = &str> {
-        self.names.iter().map(|&(_, k)| self.string(k))
+    pub fn names(&self) -> Texts<'_> {
+        Texts { table: self, strings: &self.names, order: &self.orders[0] }
     }
 
-    pub fn all_inputs(&self) -> impl Iterator<Item = &str> {
-        self.inputs.iter().map(|&(_, k)| self.string(k))
-    }
-
-    pub fn names_under(&self, prefix: &str) -> impl Iterator<Item = String> {
-        self.under(&self.names, prefix)
-    }
-
-    pub fn inputs_under(&self, prefix: &str) -> impl Iterator<Item = String> {
-        self.under(&self.inputs, prefix)
-    }
-
-    fn under(&self, index: &[(u32, u32)], prefix: &str) -> impl Iterator<Item = String> {
-        let strings = index.iter().map(|&(_, k)| self.string(k));
-        strings.filter(move |text| text.starts_with(prefix)).map(str::to_owned)
+    pub fn input_texts(&self) -> Texts<'_> {
+        Texts { table: self, strings: &self.inputs, order: &self.orders[1] }
     }
 }

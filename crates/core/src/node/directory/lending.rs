@@ -225,6 +225,7 @@ impl<'a> Pass<'a> {
             self.runs += (definition.blocks().len() + amended) as u64;
             for block in definition.blocks().iter().filter(|block| block.input_count > 0) {
                 let own = self.own(plan, block.tasks.clone()).into_iter();
+                let own = own.filter(|&(_, need)| need != Need::NONE);
                 self.unfollowed.extend(own.map(|(tasks, need)| (plan, tasks, need)));
             }
         }

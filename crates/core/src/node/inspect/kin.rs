@@ -98,12 +98,26 @@ impl Latest {
 impl Inspector<'_> {
     /// The dataset that has replaced this one, or else its own name.
     pub fn latest(&self, name: &str) -> Result<String, Fork> {
+        self.versions_of(name).map_or_else(|| Ok(name.into()), |it| self.latest_among(it))
+    }
+
+    /// The one dataset that has replaced this one. It need not search for revisions that only drop it.
+    pub fn successor(&self, name: &str) -> Option<String> {
+        let versions = self.versions_of(name).filter(|(_, revisions)| !revisions.is_empty())?;
+        self.latest_among(versions).ok().filter(|latest| latest != name)
+    }
+
+    /// A result's plain name, and the revisions that may make a version of it with a tag.
+    fn versions_of(&self, name: &str) -> Option<(String, Vec<PlanId>)> {
         let plans = &self.node.plans;
-        let Some(task) = plans.has_revisions().then(|| plans.producer_of(name)).flatten() else {
-            return Ok(name.into());
-        };
+        let task = plans.has_revisions().then(|| plans.producer_of(name))??;
         let plain = plans[&task.plan].plan.plain_name(task.index);
-        let mut ids = BTreeSet::from_iter(plans.revisions_under([format!("{plain}@").as_bytes()]));
+        let revisions = plans.revisions_under([format!("{plain}@").as_bytes()]);
+        Some((plain, revisions))
+    }
+
+    fn latest_among(&self, (plain, revisions): (String, Vec<PlanId>)) -> Result<String, Fork> {
+        let (plans, mut ids) = (&self.node.plans, BTreeSet::from_iter(revisions));
         ids.extend(plans.producers(&plain).map(|task| task.plan));
         // A revision that drops the task makes no such name.
         let mut walk = KinWalk::default();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Bound, ControlFlow};
 
+use crate::plan::table::Texts;
 use crate::plan::{Plan, Template};
 
 /// Each ends in `/`.
@@ -11,7 +12,7 @@ type Folders = BTreeSet<String>;
 impl Plan {
     pub fn inputs_in(&self, folders: &Folders) -> BTreeSet<String> {
         match &self.table {
-            Some(table) => texts_in(table.all_inputs(), folders),
+            Some(table) => texts_in(table.input_texts(), folders),
             None => names_in(self.input_templates(), folders),
         }
     }
@@ -19,7 +20,7 @@ impl Plan {
     /// One of the folders that holds an input.
     pub fn folder_read<'a>(&'a self, folders: &'a Folders) -> Option<&'a str> {
         if let Some(table) = self.table.as_ref().filter(|_| !folders.is_empty()) {
-            return table.all_inputs().find_map(|input| outermost(input, folders));
+            return table.input_texts().all().find_map(|input| outermost(input, folders));
         }
         let mut inputs = self.input_templates();
         inputs.find_map(|it| it.folders_around(folders).find(|dir| it.first_under(dir).is_some()))
@@ -27,7 +28,7 @@ impl Plan {
 
     pub fn outputs_in(&self, folders: &Folders) -> BTreeSet<String> {
         match &self.table {
-            Some(table) => texts_in(table.all_names(), folders),
+            Some(table) => texts_in(table.names(), folders),
             None => names_in(self.templates.iter().map(|block| &block.name), folders),
         }
     }
@@ -51,8 +52,8 @@ impl Template {
     }
 }
 
-fn texts_in<'t>(texts: impl Iterator<Item = &'t str>, folders: &Folders) -> BTreeSet<String> {
-    let texts = texts.take_while(|_| !folders.is_empty());
+fn texts_in(texts: Texts, folders: &Folders) -> BTreeSet<String> {
+    let texts = texts.near(folders.iter().map(String::as_str));
     texts.filter(|text| outermost(text, folders).is_some()).map(String::from).collect()
 }
 
