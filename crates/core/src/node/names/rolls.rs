@@ -291,9 +291,11 @@ impl NamesMut<'_> {
             return;
         }
         let (shelf, unreviewed) = (self.storage.shelf(), &mut self.names.rolls.unreviewed);
-        for pack in shelf.packs().map(|stored| &stored.manifest) {
+        for stored in shelf.packs() {
+            let pack = &stored.manifest;
             let concerns = |(prefix, except): &(Box<str>, Option<NodeId>)| {
                 *except != Some(pack.id.start.node)
+                    && stored.may_have_raw_under(prefix)
                     && pack.raw().any(|item| item.name.starts_with(&**prefix))
             };
             if prefixes.iter().any(concerns) {

@@ -262,7 +262,8 @@ impl NamesMut<'_> {
         let mut visit_pack = |pack: &Manifest| {
             pack.raw().try_for_each(|item| visit(&item.name, item.birth(pack.id)))
         };
-        shelf.packs().try_for_each(|stored| visit_pack(&stored.manifest))?;
+        let mut packs = shelf.packs().filter(|stored| stored.may_have_raw_under(prefix));
+        packs.try_for_each(|stored| visit_pack(&stored.manifest))?;
         let stowed = packs_of(shelf.stowed.vault.under(prefix, ""));
         stowed
             .filter_map(|pack| shelf.stowed.load(pack))

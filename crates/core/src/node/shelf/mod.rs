@@ -4,6 +4,7 @@ mod logs;
 mod stowed;
 mod tally;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
@@ -53,6 +54,8 @@ pub enum NameChange {
 pub struct Stored {
     pub manifest: SharedManifest,
     offsets: Vec<u64>,
+    /// The items with the first and last of its raw names, once that has been asked.
+    raw_ends: OnceCell<Option<[u16; 2]>>,
     /// As [`Manifest::plans`], which is asked for far more often than the items are read.
     pub plans: PlanIds,
     pub usage: Usage,
@@ -89,6 +92,7 @@ impl Stored {
     pub fn new(manifest: SharedManifest, usage: Usage, open: bool) -> Self {
         Self {
             offsets: manifest.extents().map(|(offset, _)| offset).collect(),
+            raw_ends: OnceCell::new(),
             plans: manifest.plans(),
             manifest,
             usage,
@@ -102,6 +106,19 @@ impl Stored {
             announced: None,
             stuck_result: false,
         }
+    }
+
+    /// False only if no raw name in it begins so. Each seal asks this of every pack.
+    pub fn may_have_raw_under(&self, prefix: &str) -> bool {
+        let name = |index: u16| &*self.manifest.items[usize::from(index)].name;
+        let ends = self.raw_ends.get_or_init(|| {
+            let raw = self.manifest.items.iter().enumerate().filter(|(_, item)| item.is_raw());
+            let raw = raw.map(|(index, item)| (&item.name, index as u16));
+            Some([raw.clone().min()?.1, raw.max()?.1])
+        });
+        ends.is_some_and(|[first, last]| {
+            prefix <= name(last) && (name(first) < prefix || name(first).starts_with(prefix))
+        })
     }
 
     /// How long it has been here, over all starts.
@@ -243,6 +260,7 @@ impl Shelf {
         let offset = last.map_or(0, |(offset, item)| offset + item.blob.size);
         stored.usage.bytes += full_bytes;
         stored.offsets.push(offset);
+        stored.raw_ends.take();
         let plan = item.task().map(|task| task.plan).filter(|plan| !stored.plans.contains(plan));
         stored.plans.extend(plan);
         manifest.items.push(item);
@@ -397,6 +415,20 @@ mod tests {
     use crate::ids::Hash;
     use crate::pack::{Blob, Label, Origin};
     use crate::vault::NoVault;
+
+    #[test]
+    fn a_pack_is_searched_for_just_the_folders_among_its_raw_names_also_as_it_fills() {
+        let blob = Blob { hash: Hash::VOID, size: 5, tree: false };
+        let (id, label) = (PackId::default(), Label { to: Vec::new(), priority: 0, due: None });
+        let mut shelf = Shelf::new(Arc::new(NoVault), 1);
+        shelf.insert(Arc::new(Manifest { id, label, items: Vec::new() }), Usage::default(), true);
+        for (name, right) in [("c/1", "c/"), ("d/x/1", "c/ d/ d/x/"), ("b/1", "b/ c/ d/ d/x/")] {
+            shelf.append(id, Item::new(name, blob, Origin::Raw { attributes: [].into() }), 5);
+            let mut folders = vec!["a/", "b/", "c/", "d/", "d/x/", "d/y/", "e/"];
+            folders.retain(|it| shelf.get(id).unwrap().may_have_raw_under(it));
+            assert_eq!(folders.join(" "), right);
+        }
+    }
 
     #[test]
     fn a_recount_finds_an_item_that_was_not_indexed_and_bytes_that_were_miscounted() {
