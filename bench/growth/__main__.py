@@ -55,6 +55,8 @@ def main() -> None:
     args = parser.parse_args()
     if unknown := set(args.cases) - set(cases):
         parser.error(f"no such case: {', '.join(unknown)}")
+    # So that the nodes are stopped too.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     worst = 0.0
     print("| case | part | size | CPU s | at ten times | growth | peak MB |")
     print("| --- | --- | --: | --: | --: | --: | --: |")

@@ -201,12 +201,10 @@ def shared(rig: Rig, count: int) -> None:
 
 
 def doubts(rig: Rig, count: int) -> None:
-    """A rover is distrusted, and a lander makes all its results again."""
+    """A rover is distrusted, and a lander makes its share of the results again."""
     rig.init({HOME: 0, OTHER: 4, ROVER: 4})
-    rig.start(HOME, ROVER)
+    rig.start()
     submit(rig, block("r/{i}", each={"i": f"1..{count}"}, near=ROVER))
-    reach(rig, accepted=count)
-    rig.start(OTHER)
     reach(rig, accepted=count)
 
     def in_doubt() -> int:
