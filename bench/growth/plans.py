@@ -201,21 +201,13 @@ def shared(rig: Rig, count: int) -> None:
 
 
 def doubts(rig: Rig, count: int) -> None:
-    """A rover is distrusted, and a lander makes its share of the results again."""
-    rig.init({HOME: 0, OTHER: 4, ROVER: 4})
-    rig.start()
-    submit(rig, block("r/{i}", each={"i": f"1..{count}"}, near=ROVER))
-    reach(rig, accepted=count)
-
-    def in_doubt() -> int:
-        status = rig.ask(HOME, "status", plan="p")
-        check(status["flagged"] == 0, status)
-        return int(status["in_doubt"])
-
-    with rig.timed("check"):
-        rig.call(HOME, "POST", "trust", {"node": ROVER, "trust": "never"})
-        until(in_doubt)
-        until(lambda: not in_doubt(), 2)
+    """The only node with slots is distrusted, so each of its results comes to be in doubt."""
+    begin(rig, slots=4)
+    rig.call(HOME, "POST", "trust", {"node": ROVER, "trust": "never"})
+    with rig.timed("run"):
+        submit(rig, block("r/{i}", each={"i": f"1..{count}"}, near=ROVER))
+        reach(rig, accepted=count)
+        until(lambda: rig.ask(HOME, "status", plan="p")["in_doubt"] == count, 1)
 
 
 CASES = {

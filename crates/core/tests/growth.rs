@@ -204,21 +204,20 @@ fn a_rush_of_single_orders_shares_its_passes_and_the_last_still_lends() {
     });
 }
 
-/// Their outputs are of 30 classes, and each class is corrected after three runs.
+/// The few that can run are of 30 classes, and each class is corrected after three runs.
 #[test]
 fn a_rush_of_corrections_to_the_estimates_of_rows_shares_its_passes() {
-    check_growth(1_000, 3, |rows| {
+    check_growth(1_000, 4, |rows| {
         let mut bench = Bench::new();
-        let row = |i: u64| BlockDef {
-            output_bytes: 1 << (i / 10 % 30),
-            ..block(&format!("r{i}"), 1, &[])
-        };
-        bench.submit(0, &plan((0..rows).map(row).collect()));
+        let ready =
+            |i: u32| BlockDef { output_bytes: 1u64 << i, ..block(&format!("c{i}"), 6, &[]) };
+        let row = |i| BlockDef { output_bytes: i, ..block(&format!("r{i}"), 1, &["never"]) };
+        bench.submit(0, &plan((0..30).map(ready).chain((1..=rows).map(row)).collect()));
         let before = bench.hosts[0].node.effort().passed_items;
-        for _ in 0..300 {
+        while bench.finish(0, false) {
             bench.now += 1;
-            assert!(bench.finish(0, false));
         }
+        assert_eq!(bench.runs.len(), 180);
         bench.hosts[0].node.effort().passed_items - before
     });
 }
