@@ -106,7 +106,9 @@ impl NamesMut<'_> {
     }
 
     pub fn publish_wants(&mut self, changes: Vec<ShortChange>) {
-        changes.into_iter().for_each(|change| self.requests.missing.follow(change));
+        for change in changes {
+            self.requests.missing.follow(change);
+        }
         self.requests.fetches.write_new(self.cx);
         self.requests.stale |= self.requests.stale_at.take_if(|at| self.cx.is_due(*at)).is_some();
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
