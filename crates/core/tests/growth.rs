@@ -175,7 +175,8 @@ fn a_step_of_a_chain_does_not_go_through_all_that_are_short() {
     check_growth(30, 12, |depth| {
         let mut bench = linked();
         let step = |i: u64| block(&format!("s{i}"), 1, &["lead", &format!("s{}/1", i - 1)]);
-        ["lead", "s0/1"].into_iter().for_each(|name| bench.put(0, name, name));
+        bench.put(0, "lead", "lead");
+        bench.put(0, "s0/1", "start");
         bench.submit(0, &plan((1..=depth).map(step).collect()));
         for _ in 0..depth {
             bench.wait(MINUTE);
