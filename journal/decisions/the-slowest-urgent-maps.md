@@ -19,22 +19,24 @@ They are without the bulk, as from `bench/urgent_maps.py --no-bulk`. Seeds 5101 
 
 | Maps on time | 5a9f84ea | With all five |
 | --- | --: | --: |
-| Seeds 7101 to 7112, which were not used for design | 2,843 of 2,972, or 95.7% | 2,928 of 2,971, or **98.6%** |
+| Seeds 7101 to 7112, which were not used for design | 2,828 of 2,954, or 95.7% | 2,912 of 2,954, or **98.6%** |
 | The worst of those, 7111 | 88.2% | 92.4% |
-| Late for votes | 114 | 29 |
-| Seeds 5101 to 5112, with only the first, third and fourth | 93.4% | 97.0% |
+| Late for votes | 111 | 29 |
+| Seeds 5101 to 5112, with only the first, third and fourth | 93.5% | 97.1% |
 
-So the new seeds are kinder than the old, on which all five would give about 97.5%. The right column also has the open ways, which changed the market at that time.
-A map that ran twice counts twice here, and once in the gauge. One of the twelve new seeds lost no map before and none after, and none got worse.
+So the new seeds are kinder than the old, on which I estimate 97.5% for all five. The right column also has the open ways, which changed the market at that time.
+None of the new seeds got worse. The market's later changes were not measured here.
 
-| Each by itself, with the open ways | 5101, of 301 | 5104, of 230 | 5106, of about 240 | 5107, of about 235 |
+| Each by itself, with the open ways | 5101, of 301 | 5104, of 230 | 5106, of 240 | 5107, of 235 |
 | --- | --: | --: | --: | --: |
 | None | 270 | 215 | 232 | 204 |
-| Six electors | 291 | 228 | 233 | 213 |
+| Six electors | 291 | 228 | 233 | 211 |
 | A named team sits as a team | 270 | 217 | 232 | 220 |
 | Its term opens ahead | 276 | 215 | 233 | 204 |
+| Uneven seats | not run | 216 | not run | 204 |
+| A too slow rover hands work on | not run | not run | 235 | 206 |
 
-Uneven seats and the slow rover's rule were not run by themselves, except in their tests. Each of the five has a test that fails without it alone.
+The gains overlap, and uneven seats reach a named team only once it sits as one. Each of the five has a test that fails without it alone.
 
 These have `--rovers 20 --groups 20 --grain 10 --seed 7201`, on one build with the five switched off and on. No regime was run at full size, and neither was the gauge with its bulk.
 
@@ -43,6 +45,9 @@ These have `--rovers 20 --groups 20 --grain 10 --seed 7201`, on one build with t
 | `cut-off-teams` | 6,660 | 4,960 | 4,954 | +0.3% |
 | `--team-plans` | 7,710 | 7,269 | 7,269 | +0.9% |
 | `drives` | 7,560 | 6,926 | 6,927 | +2.3% |
+| `tactical --unequal` | 6,710 | 5,126 | 5,119 | +0.7% |
+| `reference` | 6,710 | 6,519 | 6,519 | +0.5% |
+| `overload` | 6,710 | 6,487 | 6,491 | +0.6% |
 
 ## Six electors
 
@@ -96,11 +101,11 @@ The third and the ten minutes were not tuned.
 
 ## What stands in the way
 
-Of the 43 late maps on the new seeds, 29 waited for votes, and 14 for scheduling or links.
+Of the 42 late maps on the new seeds, 29 waited for votes, and 13 for scheduling or links.
 
 - **Three rovers that never meet a fourth elector.** That is most likely 16 of the 29, all in one team of seed 7111, which accepted nothing. Take groups A, B, C and C, D, E that each may begin. The first accepts a result, C loses its disk, and the second
   sees just what it would see on the first day. So only some threes may begin, and the table shows that choosing any costs more than it gains.
 - **Two rovers in reach,** about six. If two could accept, then with one destroyed and the other restarted nobody could tell what they had accepted. Every such term would need an operator.
 - **A third in reach, and yet late,** about seven. Four follow a restart in one team of seed 7110. They were not traced term by term.
-- **Links,** about eight: the camera and the driver were apart for most of the ten minutes, or parted while the work was on one side.
+- **Links,** about seven: the camera and the driver were apart for most of the ten minutes, or parted while the work was on one side.
 - **The market,** about six. It gives urgent work to a node that passes by, or does not see a fast mate that is two hops away. Nothing was tried.
