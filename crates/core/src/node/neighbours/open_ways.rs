@@ -66,7 +66,9 @@ impl Neighbours {
 
     /// The figures for this node's status.
     pub fn open_ways(&self, cx: &Context, is_home: bool) -> Vec<u64> {
-        let is_wanted = |way: &OpenWay| way.left >= SECOND && (is_home || way.home != cx.me);
+        // A home with one link has no way of its own, but its peer may have.
+        let is_wanted =
+            |way: &OpenWay| if way.home == cx.me { is_home } else { way.left >= SECOND };
         let told = self.peers.keys().flat_map(|&peer| self.told_by(cx, peer));
         let homes = told.filter(|way| way.hops == 0).map(|way| way.home).chain([cx.me]);
         let mut ways = Vec::from_iter(self.ways(cx, homes).filter(is_wanted));
@@ -96,7 +98,9 @@ impl Neighbours {
             let told = self.told_by(cx, peer).filter(|it| it.hops < MOST_HOPS && it.home != cx.me);
             told.map(move |way| OpenWay { hops: way.hops + 1, left: way.left.min(link), ..way })
         };
-        direct.chain(self.peers.keys().flat_map(through)).filter(|way| way.left > 0)
+        direct
+            .chain(self.peers.keys().flat_map(through))
+            .filter(|way| way.left > 0 || way.hops == 0)
     }
 
     /// With the time taken off that has passed since.
