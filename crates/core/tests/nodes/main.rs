@@ -28,6 +28,7 @@ mod revisions;
 mod room;
 mod seals;
 mod standing;
+mod trades;
 mod unsure;
 mod upgrades;
 mod urgency;

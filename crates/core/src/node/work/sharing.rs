@@ -6,6 +6,7 @@ mod chains;
 mod freight;
 mod haste;
 mod relaying;
+mod returns;
 mod sifting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 pub use self::haste::Haste;
+use self::returns::Sold;
 use super::WorkMut;
 use crate::ids::{NodeId, PackId, TaskId};
 use crate::node::demand::{Duty, State};
@@ -44,6 +46,7 @@ pub struct Earmarks {
     handed: Vec<Handoff>,
     /// All the work that was handed over in this session.
     total: Millis,
+    sold: Sold,
 }
 
 #[derive(Debug)]
@@ -145,13 +148,17 @@ impl WorkMut<'_> {
                 &load,
                 &lading.freight(),
             );
+            let (sold, must_sell) = (std::mem::take(&mut earmarks.sold), self.must_sell(&load));
+            let is_for_sale = |&task: &TaskId| must_sell || !sold.has(task, self.cx.now);
             for (lane, work) in grants {
                 let is_head = |&task: &TaskId| self.agenda.chains.is_head(task);
                 // A chain that is split waits for a result to come back, so plain tasks go first.
-                let tasks = || self.sifted(lading.tasks(lane), State::Ready, to);
+                let tasks =
+                    || self.sifted(lading.tasks(lane).filter(is_for_sale), State::Ready, to);
                 let tasks = tasks().filter(|it| !is_head(it)).chain(tasks().filter(is_head));
                 self.earmark(&mut earmarks, to, tasks, work);
             }
+            earmarks.sold = sold;
         }
         self.leave_for(to, &earmarks);
         self.work.earmarks.insert(to, earmarks);
@@ -289,10 +296,15 @@ impl WorkMut<'_> {
         }
         duties.sort_unstable_by_key(|&(task, _)| task);
         duties.dedup_by_key(|&mut (task, _)| task);
+        let due = duties.iter().map(|(_, duty)| duty.urgency.due).min()?;
+        let until = self.cx.now.saturating_add(self.time_to_run(to, work, due));
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
             let (first, duty) = span[0];
+            let tasks = first.index..first.index + span.len() as u32;
+            let sold = &mut self.work.earmarks.get_mut(&to)?.sold;
+            sold.note(TaskId::range(first.plan, tasks.clone()), self.cx.now, until);
             self.agenda.note_handoff(duty.lane(), self.cx.mission_time());
-            self.cx.hand_off(first.plan, first.index..first.index + span.len() as u32, to);
+            self.cx.hand_off(first.plan, tasks, to);
         }
         Some(work)
     }
