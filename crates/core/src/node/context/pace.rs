@@ -36,6 +36,8 @@ pub struct Pace {
     tempo: Millis,
     pub push: Pacer,
     pub packing: Pacer,
+    /// Of results after which the node has nothing left to do.
+    pub last_results: Pacer,
     pub status: Pacer,
     pub wants: Pacer,
     /// Of work that cannot wait for a peer's status.
@@ -65,6 +67,7 @@ impl Default for Pace {
             tempo: SLOWEST_TEMPO,
             push: Pacer::every(1),
             packing: Pacer::every(10),
+            last_results: Pacer::every(60),
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
             offers: Pacer::every(1),
@@ -100,8 +103,8 @@ impl Pace {
     pub fn set_tempo(&mut self, tempo: Millis, peers: Option<usize>) {
         let tempo = tempo.clamp(FASTEST_TEMPO, SLOWEST_TEMPO);
         let beat = peers.map_or(tempo, |n| (n as Millis * BEAT_A_PEER).clamp(FASTEST_TEMPO, tempo));
-        let Self { push, packing, status, wants, offers, .. } = self;
-        for pacer in [push, packing, status, wants, offers] {
+        let Self { push, packing, last_results, status, wants, offers, .. } = self;
+        for pacer in [push, packing, last_results, status, wants, offers] {
             if pacer.beats * beat < pacer.refill {
                 pacer.paid_until = 0;
             }

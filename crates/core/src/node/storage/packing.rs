@@ -330,6 +330,14 @@ impl StorageMut<'_> {
         }
     }
 
+    /// Whether results wait for more, though the node has no task left. A trickle of tasks always has
+    /// such results, so this has a pace of its own.
+    fn has_last_results(&self) -> bool {
+        self.agenda.len() == 0
+            && self.storage.packing.filling().any(|it| matches!(it.0, Stream::Results { .. }))
+            && self.cx.pace.last_results.ready_at(false) <= self.cx.now
+    }
+
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub fn close_packs_in_time(&mut self) {
         let waiting =
@@ -342,6 +350,9 @@ impl StorageMut<'_> {
             && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.agenda.is_busy())))
         {
             self.cx.pace.packing.spend(self.cx.now);
+            self.close_packs();
+        } else if waiting && self.has_last_results() {
+            self.cx.pace.last_results.spend(self.cx.now);
             self.close_packs();
         }
         if self.neighbours.is_in_touch() {

@@ -48,3 +48,24 @@ fn a_rover_with_one_link_shares_its_queue_after_a_cut() -> Outcome {
 fn a_rover_four_hops_from_home_shares_its_queue_after_a_cut() -> Outcome {
     ends_near_its_limit(|[a, b, c, d], lander| vec![(lander, a), (a, b), (b, c), (b, d)])
 }
+
+#[test]
+fn the_last_result_of_a_node_does_not_wait_for_more() -> Outcome {
+    // These end at different times between two of the node's usual packs, which are 200 s apart.
+    for count in [41, 43, 161] {
+        let plan = format!(
+            "[[tasks]]\nname = 't/{{i}}'\neach = {{ i = '1..{count}' }}\nkind = 'work'\n\
+             runtime = '30s'\noutput_size = '1 kB'\ndeadline = '1d'\nnear = 'rover-1'"
+        );
+        let fleet = Script::new().rovers(1, "64 GB");
+        let fleet = fleet.nodes("archive", 3, "storage = '8 TB'\nslots = 0");
+        let mut world = fleet.submit("archive-1", &plan).start();
+        let [rover, a, b, c] = world.ids(["rover-1", "archive-1", "archive-2", "archive-3"]);
+        world.connect_all(&[a, b, c], FAST);
+        world.connect(rover, a, FAST);
+        assert!(world.wait_for(2 * HOUR, all_final(count))?);
+        let last = &audited(world).timing.last[0];
+        assert!(last.accepted_s - last.ran_s < 5.0, "{last:?}");
+    }
+    Ok(())
+}
