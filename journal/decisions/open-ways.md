@@ -37,8 +37,8 @@ On new seeds, from 7101 on:
 
 | | 5a9f84ea | As chosen | With cheap moves |
 | --- | --- | --- | --- |
-| Short | 8.1 at 0.7.0, on other seeds | 1.16 | 1.15, 1.15 |
-| Short, `--no-cut` | 2.3, likewise | 1.15 | 1.15 |
+| Short | 8.08 | 1.16 | 1.15, 1.15 |
+| Short, `--no-cut` | 2.3 at 0.7.0, on other seeds | 1.15 | 1.15 |
 | Short: star; flapping; line | | | 1.17; 1.21; 1.66 |
 | `--ordinary` | 2.40, 2.48, 2.29 | 1.32, 1.35, 1.33, 1.32, 1.32 | |
 | `--ordinary`: star; flapping; line | 2.54; 2.22; 3.21 | 1.27; 1.32; 2.36 | |
