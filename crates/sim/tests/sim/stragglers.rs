@@ -90,13 +90,14 @@ fn a_rover_that_has_been_cut_off_before_keeps_its_tasks() -> Outcome {
 
 #[test]
 fn a_slow_rover_keeps_no_longer_a_queue_than_its_fast_peers() -> Outcome {
-    for count in [300, 1200] {
+    for count in [60, 300] {
         let slow = Script::new().nodes("rover", 1, "storage = '64 GB'\nslots = 1\nspeed = 0.1");
         let keys = NEAR_ROVER_1.replace("60s", "1s");
         let mut world = with_plan(slow.landers(3), "lander-1", count, &keys);
         connect_fleet(&mut world);
         let (took, limit) = (time_for_all(&mut world, count)?, u64::from(count) * SECOND * 10 / 31);
-        assert!(took < limit * 5 / 4 + 20 * SECOND, "{count} tasks took {took} ms, for {limit}");
+        // The slow rover may have just begun a task, which takes it ten seconds.
+        assert!(took < limit + 12 * SECOND, "{count} tasks took {took} ms, for {limit}");
         audited(world);
     }
     Ok(())
