@@ -60,7 +60,9 @@ fn the_tasks_of_a_rover_that_stops_among_steady_links_wait_for_no_deadline() -> 
 fn claims_in_a_cut(mut world: Simulation, group: &[NodeId]) -> Result<u64, corvid_sim::Error> {
     world.run_for(SUBMITTED + 5 * MINUTE - world.now())?;
     for other in Vec::from_iter(world.scenario().fleet.ids().filter(|it| !group.contains(it))) {
-        group.iter().for_each(|&node| world.cut(node, other));
+        for &node in group {
+            world.cut(node, other);
+        }
     }
     world.run_for(2 * HOUR)?;
     connect_fleet(&mut world);
@@ -81,7 +83,9 @@ fn a_rover_that_has_been_cut_off_before_keeps_its_tasks() -> Outcome {
     let mut world = six_nodes(300);
     let all = connect_fleet(&mut world);
     world.run_for(10 * MINUTE)?;
-    all[1..].iter().for_each(|&other| world.cut(all[0], other));
+    for &other in &all[1..] {
+        world.cut(all[0], other);
+    }
     world.run_for(10 * MINUTE)?;
     connect_fleet(&mut world);
     assert_eq!(claims_in_a_cut(world, &all[..1])?, 0);
@@ -131,7 +135,9 @@ fn a_home_that_took_a_plan_alone_waits_for_no_holder() -> Outcome {
             with_plan(Script::new().rovers(3, "64 GB").landers(2), "rover-1", 60, &keys);
         let all = connect_fleet(&mut world);
         world.run_for(SUBMITTED - 10 * MINUTE)?;
-        all[1..].iter().for_each(|&other| world.cut(all[0], other));
+        for &other in &all[1..] {
+            world.cut(all[0], other);
+        }
         let has_run_all = |world: &Simulation| {
             (1..=60).all(|i| !world.audit().runners(&format!("t/{i}")).is_empty())
         };
