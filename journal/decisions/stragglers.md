@@ -15,14 +15,14 @@ Seed 1 was tuned on, and its *before* has the first prototype of open ways.
 | It is paused for good | **over 6.7, over 7.8** | | 1.49, 1.37 | 1.66 |
 | It is off for a quarter of the limit | 1.80, **2.36** | | 1.48, 1.38 | 1.23 |
 | It is paused for that long | 1.52, 1.21 | | 1.48, 1.38 | 1.22 |
-| Half of the rovers are ten times slower | 1.66, **3.41** | 1.54 | 1.32, 1.27 | 1.45 |
+| Half of the rovers are ten times slower | 1.66, **3.41** | 1.54 (short: **3.38**) | 1.32, 1.27 | 1.45 |
 | Estimates are ten times too high | 1.50, 1.23 | | 1.50, 1.36 | 1.22 |
 | Ten times too low | 1.41, 1.29 | | 1.43, 1.40 | 1.29 |
 | A few tasks take far longer | 1.01, 1.34 | | 1.26, 1.01 | 1.41 |
 | Chains of ten | 1.82, 1.55 | | 1.79, 1.79 | 1.56 |
 | Three hot inputs | 1.99, 1.20 | **2.27** | 1.64, 1.51 | 1.20 |
 
-Each change bears on rows of its own. The short restart was mended by the market's final rule, and not by these changes. A kill's figure leaves out the 10 to 28 tasks whose frames only the dead rover had.
+At full size, 200,010 short tasks with a kill took 1.19 (seed 7303). Each change bears on rows of its own. The short restart was mended by the market's final rule, and not by these changes. A kill's figure leaves out the 10 to 28 tasks whose frames only the dead rover had.
 
 ## A rover that stops
 
@@ -68,11 +68,13 @@ These were taken before the three corrections above.
 | --- | --- | --- |
 | `tactical`, `overload`, seed 7001: on time | 119,058, 162,846 | The same |
 | `reference`, against a build without open ways too | 191,126 | 191,106 |
+| **`drives`** with 15 rovers, seeds 7001 and 7002, of 50,600 | 23,369, 29,959 | **23,117, 29,498** |
 | `drills dead-rover`, 12 rovers, seed 101, against that build | | Nine rows of twelve are the same. On time: -0.2 and +4.9 points. Waste: +0.3 and -1.6 hours |
 | `drills leases`, likewise: late, and wasted slot hours | 0.90%, 14.1 | 0.70%, 14.2 |
 
 ## What is missed
 
+- **`drives` lost 0.5 and 0.9 points,** where 0.2 are allowed. Its speeds differ a hundredfold, so the rule for slow rovers is the suspect.
 - **A kill in a fleet's first three hours.** With `--no-cut` the plan comes at time 0, no link has a past, and the leases are long. It takes over 6.7 times the limit, as before.
 - By the code, the same holds for a rover whose only link has been cut lately, for two linked rovers that die together, and for an heir that dies with what it has claimed.
 - A link's break is noticed after 20 s, so a kill costs that much in any plan.
