@@ -49,6 +49,8 @@ Asking that a second node wavers on the same results failed `a_rover_that_is_bla
 
 **Test.** `a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data`, which is the seed.
 
+That test flipped when timing shifted, so the rest [was fixed later](one-checker-names-a-steady-kind.md).
+
 ## A node that wavers clears what its stuck bit spoilt
 
 **Seed.** No seed fails for this, since the audit lets a faulty node's results go undetected. It showed when 2045060282 was played on, where rover-2 has both faults.

@@ -2,13 +2,18 @@
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
-use corvid_core::ledger::checks::Variation;
+use corvid_core::ledger::checks::{self, Card, Evidence, Variation};
+use corvid_core::ledger::runs::Shared;
 use corvid_core::ledger::trust::Ruling;
+use corvid_core::ledger::values::Latest;
+use corvid_core::ledger::{Ledger, Shard, ShardKey};
 use corvid_core::node::inspect::Inspector;
 use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::swarm::Case;
 use corvid_sim::{Options, Script, Simulation, Stamp, Varying};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::{FAST, Outcome, audited};
 
@@ -527,6 +532,35 @@ fn a_stuck_bit_is_found_beside_a_lander_with_a_processor_of_its_own() {
 #[test]
 fn a_faulty_checker_s_wavering_is_not_put_down_to_a_sound_node_s_data() {
     Case::new(2_345_060_055).run().unwrap();
+}
+
+/// A checker makes 80 checks, and wavers on each maker's results at that rate. It asks after each
+/// whether the kind varies. Gives in how many of 200 such histories it ever says so.
+fn histories_that_name_the_kind(rates: [f64; 5]) -> usize {
+    let world = script().start();
+    let names_it = |&seed: &u64| {
+        let (rng, mut card) = (&mut StdRng::seed_from_u64(seed), Card::default());
+        let mut ledger = Ledger::default();
+        (0..80).any(|revision| {
+            let maker = NODES[rng.random_range(0..NODES.len())];
+            let outcome = match rng.random_bool(rates[maker.index()]) {
+                true => checks::Outcome::Wavered,
+                false => checks::Outcome::Agreed(None),
+            };
+            card.sheet("work".into(), 0).count((maker, 0), outcome, 0);
+            let latest = Shared::new(Latest { revision, value: card.clone() });
+            ledger.add(ShardKey::Checks(BAD), Shard::Checks(latest));
+            Evidence::new(&ledger, &world.scenario().fleet, 0).variations().next().is_some()
+        })
+    };
+    (0..200).filter(names_it).count()
+}
+
+/// What that seed showed, whatever the timing.
+#[test]
+fn one_checker_names_a_kind_only_if_its_wavering_follows_the_data_beyond_doubt() {
+    assert_eq!([0.2, 0.35, 0.6].map(|rate| histories_that_name_the_kind([rate; 5])), [0; 3]);
+    assert_eq!(histories_that_name_the_kind([0.0, 1.0, 0.0, 0.0, 0.0]), 200);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::time::{Millis, SOL};
 const LUCK: f64 = 1e-6;
 /// The same if one node alone contradicts it, since that may be the faulty one.
 const LONE_LUCK: f64 = 1e-9;
-/// A checker's wavering is put down to one node's data if luck explains it less often than this.
+/// A checker's wavering on one node's results is not held against it if luck explains it less often than this.
 const DATA_LUCK: f64 = 0.01;
 /// What it made this long before its first known wrong run is in doubt too.
 pub const LOOK_BACK: Millis = SOL;
@@ -84,6 +84,8 @@ pub struct Evidence<'a> {
     /// By kind.
     pairs: BTreeMap<&'a str, Vec<Pair<'a>>>,
     variations: BTreeSet<(&'a str, Variation)>,
+    /// The kinds, checkers and makers whose wavering may follow the data.
+    excused: BTreeSet<(&'a str, NodeId, NodeId)>,
 }
 
 impl Sample {
@@ -139,11 +141,15 @@ impl<'a> Evidence<'a> {
             }
         }
         let faulty = fleet.ids().filter(|&it| ledger.fault(it).is_some()).collect();
-        let mut it = Self { ledger, fleet, cards, faulty, pairs, variations: BTreeSet::new() };
+        let (variations, excused) = Default::default();
+        let mut it = Self { ledger, fleet, cards, faulty, pairs, variations, excused };
         let of_kind = |&kind| it.variations_of(kind).into_iter().map(move |how| (kind, how));
-        let of_data = |&kind| it.unsteady_data(kind).map(move |it| (kind, Variation::Data(it)));
-        let kinds = it.pairs.keys();
-        it.variations = kinds.clone().flat_map(of_kind).chain(kinds.flat_map(of_data)).collect();
+        let in_kind = |&kind| it.unsteady_pairs(kind).map(move |pair| (kind, pair));
+        let unsteady = Vec::from_iter(it.pairs.keys().flat_map(in_kind));
+        let of_data = (unsteady.iter().filter(|&&(kind, pair)| it.shows_unsteady_data(kind, pair)))
+            .map(|&(kind, pair)| (kind, Variation::Data(pair.maker)));
+        it.variations = it.pairs.keys().flat_map(of_kind).chain(of_data).collect();
+        it.excused = unsteady.iter().map(|&(kind, it)| (kind, it.checker, it.maker)).collect();
         it
     }
 
@@ -267,16 +273,41 @@ impl<'a> Evidence<'a> {
         classes.into_keys().map(Variation::Runs).collect()
     }
 
-    /// The nodes on whose results, far more than on others, a sound checker wavers.
-    fn unsteady_data(&self, kind: &'a str) -> impl Iterator<Item = NodeId> {
-        let is_unsteady = move |it: &Pair<'_>| {
-            let own = Sample::of([*it].into_iter(), |it| it.wavered);
-            own.bad >= SEVERAL
+    /// Those in which a sound checker wavers far more than on other nodes' results.
+    fn unsteady_pairs(&self, kind: &'a str) -> impl Iterator<Item = Pair<'a>> {
+        self.pairs(kind).filter(move |it| {
+            u32::from(it.tally.wavered) >= SEVERAL
                 && it.checker != it.maker
                 && !self.faulty.contains(&it.checker)
-                && own.luck_beside(self.wavering_elsewhere(kind, *it)) < DATA_LUCK
+                && self.luck_of_wavering(kind, *it) < DATA_LUCK
+        })
+    }
+
+    fn luck_of_wavering(&self, kind: &'a str, pair: Pair<'_>) -> f64 {
+        let own = Sample::of([pair].into_iter(), |it| it.wavered);
+        own.luck_beside(self.wavering_elsewhere(kind, pair))
+    }
+
+    /// Whether such a pair names the kind. A faulty checker soon has one by luck, so that takes the
+    /// proof of a verdict, or a second node. The maker may have been one until a pardon cleared its card.
+    fn shows_unsteady_data(&self, kind: &'a str, pair: Pair<'_>) -> bool {
+        self.luck_of_wavering(kind, pair) < LUCK
+            || self.seconded_makers(self.pairs(kind), pair.checker).contains(&pair.maker)
+            || self.ledger.trust(pair.maker).verdict.pardons > 0
+    }
+
+    /// The nodes on whose results another than this one has wavered, be it they or a sound one.
+    fn seconded_makers(
+        &self,
+        pairs: impl Iterator<Item = Pair<'a>>,
+        node: NodeId,
+    ) -> BTreeSet<NodeId> {
+        let seconds = |it: &Pair<'_>| {
+            it.tally.wavered > 0
+                && it.checker != node
+                && (it.checker == it.maker || !self.faulty.contains(&it.checker))
         };
-        self.pairs(kind).filter(is_unsteady).map(|it| it.maker)
+        pairs.filter(seconds).map(|it| it.maker).collect()
     }
 
     /// How the same checker has wavered on other nodes' results.
@@ -296,6 +327,7 @@ impl<'a> Evidence<'a> {
         processors.any(|it| has(Variation::Runs(it)))
             || has(Variation::Processors) && !self.are_alike(checker, maker)
             || has(Variation::Data(maker))
+            || self.excused.contains(&(kind, checker, maker))
     }
 
     /// The pairs in which a difference would mean something.
@@ -309,12 +341,7 @@ impl<'a> Evidence<'a> {
 
     /// The same, without results on which a second node has wavered too.
     fn lone_wavering(&self, kind: &'a str, node: NodeId) -> Sample {
-        let seconds = |it: &Pair<'_>| {
-            it.tally.wavered > 0
-                && it.checker != node
-                && (it.checker == it.maker || !self.faulty.contains(&it.checker))
-        };
-        let shared = BTreeSet::from_iter(self.telling(kind).filter(seconds).map(|it| it.maker));
+        let shared = self.seconded_makers(self.telling(kind), node);
         let own = self.telling(kind).filter(|it| it.checker == node && !shared.contains(&it.maker));
         Sample::of(own, |it| it.wavered)
     }
