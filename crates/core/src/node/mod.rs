@@ -135,7 +135,7 @@ impl Node {
             Event::Received(peer, message) => self.receive(peer, message),
             Event::Mail(event) => self.handle_mail(event),
             Event::Fetched(_, manifest) => self.storage_mut().fetched(manifest),
-            Event::Arriving(pack, to_come) => self.storage_mut().arriving(pack, to_come),
+            Event::Arriving(pack, to_come) => self.storage_mut().fetching(pack, to_come),
             Event::FetchFailed(peer, pack) => self.storage_mut().fetch_failed(peer, pack),
             Event::Progressed(job) => self.work_mut().job_progressed(job),
             Event::Exited(job) => self.work_mut().job_exited(job),

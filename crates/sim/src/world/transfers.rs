@@ -137,9 +137,10 @@ impl World {
         let (_, receiver) = slice.direction.ends();
         let size = self.queue(slice).find(slice.pack).map(|request| request.size);
         let Some(size) = size.filter(|_| slice.bytes > 0) else { return false };
+        let has_pieces = self.hosts[receiver].disk.spool.bytes() > 0;
         let (node, to_come) =
             (&mut self.process(receiver).node, size.saturating_sub(slice.offset + slice.bytes));
-        if node.inspect(0).reclaimable_bytes() == 0 {
+        if node.inspect(0).reclaimable_bytes() == 0 && !has_pieces {
             node.note_progress(slice.pack, to_come);
             return false;
         }

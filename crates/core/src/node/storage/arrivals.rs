@@ -28,7 +28,7 @@ pub struct Totals {
 
 impl Totals {
     fn apply(&mut self, it: &Incoming, by: fn(u64, u64) -> u64) {
-        self.bytes = by(self.bytes, it.bytes);
+        self.bytes = by(self.bytes, it.bytes + it.surplus);
         self.promised = by(self.promised, it.promised.min(it.bytes));
         if it.from.is_some() {
             self.fetching = by(self.fetching, it.bytes);

@@ -70,7 +70,7 @@ impl StorageMut<'_> {
         }
     }
 
-    fn is_over(&self) -> bool {
+    pub(super) fn is_over(&self) -> bool {
         self.booked_bytes() > self.storage.capacity(self.cx)
     }
 

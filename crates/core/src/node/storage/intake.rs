@@ -24,6 +24,10 @@ pub struct Incoming {
     pub(super) to_come: u64,
     /// The same, if no room has been cleared for it, and otherwise 0.
     pub(super) promised: u64,
+    /// What sessions have brought. The spool may have the same bytes again.
+    pub(super) fetched: u64,
+    /// How much more than `bytes` the two take together.
+    pub(super) surplus: u64,
     /// The peer that it is being fetched from right now.
     pub from: Option<NodeId>,
     custody: bool,
@@ -50,6 +54,8 @@ impl Incoming {
             bytes,
             to_come: bytes,
             promised: 0,
+            fetched: 0,
+            surplus: 0,
             from,
             custody,
             is_cache,
@@ -201,7 +207,8 @@ impl StorageMut<'_> {
             self.cx.effect(Effect::Fetch(peer, manifest.clone(), rank));
         }
         let (from, is_cache) = ((!by_letter).then_some(peer), tenant == Tenant::Cache);
-        let idle = Incoming::idle(manifest, bytes);
+        let (fetched, surplus) = partial.map_or((0, 0), |it| (it.fetched, it.surplus));
+        let idle = Incoming { fetched, surplus, ..Incoming::idle(manifest, bytes) };
         let incoming = Incoming {
             to_come,
             promised,
@@ -215,6 +222,7 @@ impl StorageMut<'_> {
             ..idle
         };
         self.storage.incoming.extend([incoming]);
+        self.book_both_ways(pack);
         None
     }
 

@@ -131,15 +131,22 @@ impl StorageMut<'_> {
         !short(self)
     }
 
+    /// Sessions have brought all but so many bytes.
     pub fn note_progress(&mut self, pack: PackId, to_come: u64) {
         let to_come = self.cx.full_size(to_come);
-        self.storage.incoming.update(pack, |it| it.to_come = it.to_come.min(to_come));
+        self.storage.incoming.update(pack, |it| {
+            (it.to_come, it.fetched) = (it.to_come.min(to_come), it.bytes.saturating_sub(to_come));
+        });
     }
 
-    /// Makes room for the bytes that have come.
-    pub fn arriving(&mut self, pack: PackId, to_come: u64) {
+    pub fn fetching(&mut self, pack: PackId, to_come: u64) {
         self.note_progress(pack, to_come);
-        let to_come = self.cx.full_size(to_come);
+        self.make_room_for_parts(pack);
+    }
+
+    /// Makes room for the bytes that have come. The rest is at full scale.
+    pub(super) fn arriving(&mut self, pack: PackId, to_come: u64) {
+        self.storage.incoming.update(pack, |it| it.to_come = it.to_come.min(to_come));
         if self.storage.incoming.get(&pack).is_some_and(|it| it.promised > to_come) {
             self.storage.incoming.update(pack, |it| it.promised = to_come);
             self.clear_for_arrivals();

@@ -15,8 +15,8 @@ use super::intake::{Incoming, Source};
 use super::room::Tenant;
 use super::{Storage, StorageMut};
 use crate::ids::{NodeId, PackId};
-use crate::io::Effect;
 use crate::io::mail::{Bytes, MailEffect, Piece};
+use crate::io::{Effect, Write};
 use crate::ledger::copies::PackCell;
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{HOUR, Millis};
@@ -161,13 +161,48 @@ impl StorageMut<'_> {
     }
 
     fn note_spooled(&mut self, pack: PackId, parts: impl IntoIterator<Item = Range<u64>>) {
-        let ranges = self.storage.spool.ranges.entry(pack).or_default();
-        ranges.extend(parts);
-        let here: u64 = ranges.iter().map(|it| it.end - it.start).sum();
-        let size = self.storage.incoming.get(&pack).map_or(0, |it| it.manifest.size());
+        self.storage.spool.ranges.entry(pack).or_default().extend(parts);
         // Pieces are stored with no pause in which to delete, so a small file system is cleared ahead.
-        let is_tight = self.storage.file_system_margin(self.cx).is_some();
-        self.arriving(pack, if is_tight { 0 } else { size.saturating_sub(here) });
+        if self.storage.file_system_margin(self.cx).is_some() {
+            self.arriving(pack, 0);
+        }
+        self.make_room_for_parts(pack);
+    }
+
+    /// The size of an awaited pack, and what sessions and letters have brought of it together.
+    fn size_and_parts(&self, pack: PackId) -> Option<(u64, u64)> {
+        let incoming = self.storage.incoming.get(&pack)?;
+        let ranges = self.storage.spool.ranges.get(&pack).into_iter().flat_map(RangeSet::iter);
+        let spooled = self.cx.full_size(ranges.map(|it| it.end - it.start).sum());
+        Some((incoming.bytes, incoming.fetched + spooled))
+    }
+
+    pub(super) fn make_room_for_parts(&mut self, pack: PackId) {
+        let Some((size, parts)) = self.size_and_parts(pack) else { return };
+        self.arriving(pack, size.saturating_sub(parts));
+        self.book_both_ways(pack);
+    }
+
+    /// A pack's two parts can take up to twice its size. If idle cache cannot make room for that,
+    /// the part goes that is not growing.
+    pub(super) fn book_both_ways(&mut self, pack: PackId) {
+        let Some((size, parts)) = self.size_and_parts(pack) else { return };
+        self.storage.incoming.update(pack, |it| it.surplus = parts.saturating_sub(size));
+        if parts <= size || !self.is_over() {
+            return;
+        }
+        self.evict_idle_while(Self::is_over);
+        if !self.is_over() {
+            return;
+        }
+        if self.storage.incoming[&pack].from.is_some() {
+            self.storage.spool.ranges.remove(&pack);
+            self.cx.effect(Effect::Mail(MailEffect::Unspool(pack)));
+        } else {
+            self.storage.incoming.update(pack, |it| it.fetched = 0);
+            self.cx.write(Write::DropPack(pack));
+        }
+        self.storage.incoming.update(pack, |it| it.surplus = 0);
     }
 
     /// Until the driver answers, the pack counts as being fetched from this node itself.

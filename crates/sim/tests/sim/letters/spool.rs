@@ -157,3 +157,33 @@ fn a_backlog_crosses_a_small_relay_as_fast_as_its_room_comes_back() -> Outcome {
     audited(world);
     Ok(())
 }
+
+/// As in seed 4100000036. A session and a pass each bring most of a pack, in either order.
+#[test]
+fn a_pack_that_comes_both_ways_leaves_the_disk_its_margin() -> Outcome {
+    let ends = ["rover-1", "lander-1"];
+    let orders = [(HOUR, 3 * HOUR), (3 * HOUR, HOUR)];
+    for ((session, pass), restarts) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let sky = Sky::default()
+            .row((session, session + 10 * MINUTE), ends, [8_000_000; 2], 0)
+            .row((pass, pass + 20 * MINUTE), ends, [4_000_000; 2], MINUTE)
+            .row((5 * HOUR, 8 * HOUR), ends, [4_000_000; 2], MINUTE);
+        let script =
+            Script::new().rovers(1, "64 GB").nodes("lander", 1, "storage = '1 GB'\nslots = 0");
+        let mut world = script.file("contacts.csv", &sky.file()).start();
+        let [rover, lander] = world.ids(ends);
+        world.put_now(rover, "raw/0", 700 * MB)?;
+        world.run_until(2 * HOUR)?;
+        assert!((400 * MB..700 * MB).contains(&world.disk(lander).used_bytes()), "a part has come");
+        if restarts {
+            world.inject(lander, FaultKind::Crash { lasting: MINUTE });
+        }
+        while world.step(8 * HOUR)? {
+            let used = world.disk(lander).used_bytes();
+            assert!(used < 999 * MB, "{used} bytes, session at {session}, restart: {restarts}");
+        }
+        assert!(has(&world, lander, "raw/0"));
+        audited(world);
+    }
+    Ok(())
+}
