@@ -20,3 +20,20 @@ At 3 hours it passed too, but 48 repeats were made again after each revision, an
 
 **Not restored.** No test shows that [a retrial can be spent in minutes](../bugs/seeds-that-stall.md#a-retrial-is-spent-in-three-minutes), which is not fixed.
 Its seed no longer meets it, and no other was sought. That test is now `the_seed_that_once_spent_a_retrial_in_minutes_ends_well`.
+
+## A second reading, of the changes since 5a9f84ea
+
+A model that wrote none of them read every change to an existing test, script, audit rule or promise. One had become weaker.
+
+| change | finding |
+| --- | --- |
+| loads/power_cuts.py has homes fetch their results before it reads them | **Weaker, and narrowed.** It hid a result that never reached a home with room. Now only a home whose disk was filled may fetch, and the load prints how many results needed that. On such a home it still cannot tell a deleted result from one that never came |
+| The checker of loads/evictions.py | Stricter. It reads every byte, not five, wants a copy both before and after, and has lost the excuse for late looks. That for unsaved copies is unchanged. A run that sees no deletion is broken |
+| `why_names_no_pin_on_a_retired_node` | The behaviour was reversed, so that such a pin holds. The new test asks for both texts exactly. The audit has lost the matching excuse |
+| `release_many` | It takes the maker, and its old callers pass the same one |
+| The seal's known issue, and six others that now pass | Same steps and bounds. The seal's has one bound more |
+| `rescued_data_goes_though_one_relay_is_full` | A known issue that is now shown if one of six seeds fails, its old one among them. To pass it needs all six, so it asks more of a fix |
+| `pin_in_the_post` | The same for pins, with further cases for plans |
+| Shorter leases for holders with steady links | The audit's floor and its check of claims are unchanged. A lease must still cover its lot |
+| docs/promises.md | One limit is narrower, and one promise wider. A vanished holder may lose its work sooner, though not before its lease ends |
+| The model of terms, and the tests of escrow, revisions and the runner | Only additions |

@@ -101,6 +101,7 @@ def up(*ns):
 state = {n: set() for n in N}
 end = time.time() + secs
 counts = {}
+filled = set()
 while time.time() < end:
     time.sleep(R.random() * 2)
     a = R.choice(
@@ -127,6 +128,8 @@ while time.time() < end:
         if s.processes[x].poll() is not None:
             print("BAD exit", x, state[x], s.log(x)[-500:])
             up(x)
+    if a == "fill" or a == "inodes" and kind == "ext4":
+        filled.add(n)
     try:
         if a == "fill":
             state[n].add(a)
@@ -198,15 +201,16 @@ s.copy_over("lander-1")
 time.sleep(15)
 
 
-def undone():
-    """A home that had no room has deleted its copies of results that two others keep, so it must fetch them."""
-    for n in N:
+def undone(fetching=filled):
+    """Only a home that had no room may have deleted its copies of results that two others keep, and must fetch them."""
+    for n in fetching:
         s.call(
             n, "POST", "/v1/data/fetch", json.dumps({"names": ["out/" + p for p in plans if plans[p][0] == n]}).encode()
         )
     return [p for p, (x, name) in plans.items() if s.call(x, "GET", "/v1/data", name="out/" + p)[0] != 200]
 
 
+print("not at home before a fetch", len(undone(())), "with homes that were full:", sorted(filled))
 lib.until(lambda: not undone(), 40, 3)
 for p, (x, name) in plans.items():
     st, b = s.call(x, "GET", "/v1/data", name="out/" + p)
