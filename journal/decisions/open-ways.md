@@ -65,7 +65,8 @@ Only the last two pairs of `overload` and that of `drives` ran side by side. The
 **`overload` on 7002 loses 0.33 points, where 0.2 are allowed.** The four seeds lose 0.07 on average. The loss is the same without cheap moves, and other random draws move the old build by only 121 tasks, so it is likely real.
 Slots are as busy as before. Repeats rise from 1.94% to 2.08%, 158 more results miss a contact, and 488 more that are not yet due are missing at the end. The cause was not traced.
 
-A node that is no plan's home looks through its open plans at each status. That was not timed with thousands of plans.
+At first a node that is no plan's home looked through its open plans at each status. With 3,000 open plans that was a quarter of the processor time, and `many_plans::when_all_wait_for_their_input`
+saw 2.9 to 3.5 times the cost where it allows 3. Three models took that for a flaky test on a busy host. The node now notes it at its chores, and as it adopts a plan.
 
 ## What lost
 

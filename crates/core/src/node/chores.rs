@@ -28,6 +28,7 @@ impl Node {
         self.transport_mut().follow_forecast();
         self.transport_mut().review_connection();
         self.acceptance_mut().review_all_panels();
+        self.neighbours.is_home = self.plans.open().any(|(_, known)| known.home == self.cx.me);
         self.set_tempo();
         self.rest_from_runs();
         if self.cx.absences.is_review_due(&self.cx.fleet, self.cx.now) {

@@ -100,6 +100,7 @@ impl Node {
             Signal::Displaced(manifest) => self.names_mut().note_displaced(&manifest),
             Signal::PlanAdopted(plan) => {
                 self.quicken_for(plan);
+                self.neighbours.is_home |= self.plans[&plan].home == self.cx.me;
                 self.names_mut().review_outputs(plan);
                 self.names_mut().review_booked_outputs(plan);
                 self.acceptance_mut().wake_watchers_of_twins(plan);

@@ -48,6 +48,8 @@ pub struct Neighbours {
     pub contacts: Contacts,
     pub scans: Scans,
     pub way_onward: WayOnward,
+    /// This node was the home of an open plan at its last chores, or has adopted such a plan since.
+    pub is_home: bool,
 }
 
 /// When a neighbour last told of ample room, on the local clock.

@@ -65,10 +65,10 @@ impl Neighbours {
     }
 
     /// The figures for this node's status.
-    pub fn open_ways(&self, cx: &Context, is_home: bool) -> Vec<u64> {
+    pub fn open_ways(&self, cx: &Context) -> Vec<u64> {
         // A home with one link has no way of its own, but its peer may have.
         let is_wanted =
-            |way: &OpenWay| if way.home == cx.me { is_home } else { way.left >= SECOND };
+            |way: &OpenWay| if way.home == cx.me { self.is_home } else { way.left >= SECOND };
         let told = self.peers.keys().flat_map(|&peer| self.told_by(cx, peer));
         let homes = told.filter(|way| way.hops == 0).map(|way| way.home).chain([cx.me]);
         let mut ways = Vec::from_iter(self.ways(cx, homes).filter(is_wanted));

@@ -207,13 +207,8 @@ impl TransportMut<'_> {
         }
     }
 
-    fn open_ways(&self) -> Vec<u64> {
-        let is_home = self.plans.open().any(|(_, known)| known.home == self.cx.me);
-        self.neighbours.open_ways(self.cx, is_home)
-    }
-
     pub fn send_load(&mut self, to: NodeId) {
-        self.send_load_and_ways(to, &self.open_ways());
+        self.send_load_and_ways(to, &self.neighbours.open_ways(self.cx));
     }
 
     fn send_load_and_ways(&mut self, to: NodeId, ways: &[u64]) {
@@ -245,7 +240,7 @@ impl TransportMut<'_> {
         self.cx.pace.status_wanted = false;
         self.cx.pace.last_status = self.cx.now;
         self.cx.wake_at(self.cx.pace.next_status());
-        let ways = self.open_ways();
+        let ways = self.neighbours.open_ways(self.cx);
         let level = self.neighbours.peers.iter().filter(|(_, peer)| peer.level);
         for peer in level.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.send_clocks(peer);
