@@ -151,3 +151,22 @@ fn an_input_that_was_turned_away_comes_once_it_is_saved() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn slight_inputs_reach_a_rover_that_is_into_its_reserve_but_their_sum_is_bounded() -> Outcome {
+    let (mut world, [rover, mate, _]) = beside_a_mate(Errand::SecondCopy, false, 2);
+    world.put_now(rover, "new/frame", 300 * MB)?;
+    let names = Vec::from_iter((0..100).map(|i| format!("table/{i}")));
+    for name in &names {
+        world.put_now(mate, name, MB)?;
+        world.run_for(MINUTE)?;
+        world.command(rover, Command::Fetch(vec![name.clone()]))?;
+    }
+    world.run_for(HOUR)?;
+    let node = world.node(rover).ok_or("it is down")?;
+    let came = names.iter().filter(|name| node.locate(name).is_some()).count();
+    // The overdraft is a 160th of the disk.
+    assert!((1..=40).contains(&came), "{came} came");
+    audited(world);
+    Ok(())
+}

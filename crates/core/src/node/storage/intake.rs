@@ -200,6 +200,8 @@ impl StorageMut<'_> {
         if partial.is_none() {
             if stays && is_results {
                 self.storage.note_output(self.cx, bytes);
+            } else if stays && tenant == Tenant::Asked {
+                self.storage.note_input(self.cx, bytes);
             }
             self.cx.write(Write::Put(Record::Partial(manifest.clone())));
         }

@@ -44,6 +44,8 @@ pub struct Disk {
     awaited_bytes: u64,
     /// What slight results have taken since there was last room for others.
     overdrawn_bytes: u64,
+    /// The same, of unsaved raw data that this node has asked for.
+    borrowed_bytes: u64,
     shortages: Shortages,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
@@ -154,6 +156,20 @@ impl Storage {
         } else if room <= overdraft / SLIGHT_RESULTS {
             self.disk.overdrawn_bytes += bytes;
         }
+    }
+
+    /// Call before unsaved raw data that this node has asked for takes room.
+    pub(super) fn note_input(&mut self, cx: &Context, bytes: u64) {
+        let room = self.room_beside_reserve(cx, Tenant::Asked);
+        if room < bytes {
+            self.disk.borrowed_bytes += bytes;
+        } else if room > self.overdraft(cx) {
+            self.disk.borrowed_bytes = 0;
+        }
+    }
+
+    fn room_beside_reserve(&self, cx: &Context, tenant: Tenant) -> u64 {
+        self.capacity_for(cx, tenant).saturating_sub(self.stuck_bytes(tenant) + self.reserve(cx))
     }
 
     /// The room that is kept for this node's own instrument and outputs.
@@ -272,21 +288,21 @@ impl Storage {
     }
 
     /// The most that leaves the two days to raw data, of a pack that could not be deleted again. It must fit
-    /// beside them, or else in the part of the reserve that is for results.
+    /// beside them, or else be slight, or be results that fit in the part of the reserve that is for those.
     pub(super) fn room_to_keep(&self, cx: &Context, tenant: Tenant, is_results: bool) -> u64 {
         let (stuck, share) = (self.stuck_bytes(tenant), self.capacity(cx) / RESULTS_SHARE);
         // An output that takes nearly the whole disk could be made at no other time than while that is empty.
         if self.reserve_for_raw(cx) == 0 || tenant == Tenant::Output && stuck <= share {
             return u64::MAX;
         }
-        let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
+        let slight = |taken| self.overdraft(cx).saturating_sub(taken) / SLIGHT_RESULTS;
         if !is_results {
-            return free.saturating_sub(self.reserve(cx));
+            return self.room_beside_reserve(cx, tenant).max(slight(self.disk.borrowed_bytes));
         }
+        let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
         let beside_raw = free.saturating_sub(self.reserve_for_raw(cx) + self.overdraft(cx));
         let results = self.custody.stuck_result_bytes + self.incoming.totals().staying_results;
-        let slight = self.overdraft(cx).saturating_sub(self.disk.overdrawn_bytes) / SLIGHT_RESULTS;
-        beside_raw.max(share.saturating_sub(results)).max(slight)
+        beside_raw.max(share.saturating_sub(results)).max(slight(self.disk.overdrawn_bytes))
     }
 
     /// What a tenant can have if everything that may be deleted is.
