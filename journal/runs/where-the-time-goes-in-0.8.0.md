@@ -3,7 +3,7 @@
 ## The questions
 
 1. Does the whole sol of real scripts pass its audit on a machine where nothing else runs? [Its three earlier runs](../decisions/rehearsing-real-programs.md#the-first-try-at-full-size) had late agreements, and a busy host was only suspected.
-   It needs 32 idle cores for half an hour, and the developers' machine is never idle that long. The smallest set that answers it is one borrowed machine of 32 cores.
+   It needs 32 idle cores for half an hour, and the developers' machine is never idle that long. The smallest set that answers it is one borrowed machine of 32 cores. It is asked again after the changes, which touch the market, claims, votes and the runner.
 2. Does [the short case](where-the-time-goes.md#method) end within 1.3 times its limit once the market shares queues? The simulator says so, but it charges nothing for a node's own work.
    On one machine the 63 nodes need more than its cores, so that would be the limit. The smallest set that answers it is one machine for each node, and one for the audit.
 
