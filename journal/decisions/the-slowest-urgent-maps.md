@@ -12,10 +12,12 @@ They are without the bulk, as from `bench/urgent_maps.py --no-bulk`. Seeds 5101 
 | Five named rovers began their first term only with the first plan, when two had left | 5101, team 3 | It opens before there is a plan |
 | A named team was seated like any panel, with two seats for the home and one or two for rovers that had passed by. When the home restarted, the team was too few | 5107, team 5: all five were in reach | It sits as a team |
 | Three were left of five with one seat each, and one restarted | 5104, team 4 | Uneven seats |
-| A rover at a twenty-fifth of the usual speed began a mesh that took it twelve minutes, beside a faster mate | 5106, team 4 | It hands that on |
+| A rover at a twenty-fifth of the usual speed began a mesh that took it twelve minutes, beside a faster mate | 5106, team 4 | It handed that on, which was [undone](#what-was-undone) |
 | Only two of the team were in reach, or three that never had a term | 5102, team 10 | [Nothing](#what-stands-in-the-way) |
 
 ## What it gained
+
+These figures are from before [some of it was undone](#what-was-undone).
 
 | Maps on time | 5a9f84ea | With all five |
 | --- | --: | --: |
@@ -86,9 +88,17 @@ No rule of voting changed, since seats could always be uneven. The model check h
 
 ## Too slow a rover
 
-The market prices a way home. Beside a link that is new, or a mate with a queue, it kept a mesh on a rover that could not finish it in time. Now a task that would take a third of its time left goes to
-the fastest peer of at least twice the speed, and waits a quarter of its runtime for that. The first trial took any peer. It saved about ten maps and lost three, which a passing lander carried off. So the peer must be a mate, or linked for ten minutes.
+The market prices a way home. Beside a link that is new, or a mate with a queue, it kept a mesh on a rover that could not finish it in time. So a task that would take a third of its time left went to
+the fastest peer of at least twice the speed, and waited a quarter of its runtime for that. The first trial took any peer. It saved about ten maps and lost three, which a passing lander carried off. So the peer had to be a mate, or linked for ten minutes.
 The third and the ten minutes were not tuned.
+
+## What was undone
+
+A tester that is a model found ordinary cases in which these did much worse than 5a9f84ea. The seeds had shown none of them. Each patch brings one back with its tests.
+
+| Change | It gained by itself | What it broke |
+| --- | --- | --- |
+| [Handing on](the-slowest-urgent-maps-handing-on.patch) | 5 maps on two seeds | [7 of 12 tasks were late beside idle rovers](../bugs/slow-rovers-hand-all-to-one-fast-node.md), and [a task waited for a peer that may not run it](../bugs/task-waits-for-peer-that-may-not-run-it.md) |
 
 ## What lost
 

@@ -136,7 +136,6 @@ impl WorkMut<'_> {
             self.earmark(&mut earmarks, to, misfits.into_iter(), Millis::MAX);
             let blocked = self.requests.blocked_tasks(self.plans, self.agenda, fits).into_iter();
             self.earmark(&mut earmarks, to, self.sifted(blocked, State::Short, to), Millis::MAX);
-            self.earmark(&mut earmarks, to, self.too_slow_for(to), Millis::MAX);
         }
         self.earmark_left_behind(&mut earmarks, to);
         if (load.slots > 0 || self.is_dealer(to)) && self.agenda.has_ready() {

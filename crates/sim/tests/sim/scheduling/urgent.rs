@@ -96,27 +96,32 @@ fn a_slow_scout_leaves_its_chain_to_a_fast_neighbour_at_once() -> Outcome {
 }
 
 #[test]
-fn a_scout_that_is_far_too_slow_starts_none_of_a_burst_of_frames() -> Outcome {
-    for (frames, home) in [(4, "rover-1"), (8, "lander-1")] {
-        // One mesh would take the scout over twelve minutes. Long tasks keep the fleet's pace slow.
-        let due = HOUR + 10 * MINUTE;
-        let mesh = |k| task(&format!("mesh/{k}"), &format!("frame/{k}"), 30, due, 9);
-        let map = task("map", &format!("mesh/{{1..{frames}}}"), 30, due, 9);
-        let bulk = task("rocks/{1..100}", "never", 3_600, 20 * HOUR, 3);
-        let drive = String::from_iter((1..=frames).map(mesh)) + &map;
-        let mut world = team(0.04, 0.25).submit(home, &drive).submit("lander-1", &bulk).start();
-        let nodes = everyone(&world);
-        world.connect_all(&nodes[1..], FAST);
-        world.run_until(48 * MINUTE)?;
-        world.connect_all(&nodes[..2], FAST);
-        for k in 1..=frames {
-            world.run_until(HOUR + k * 3 * SECOND)?;
-            world.put_now(nodes[0], &format!("frame/{k}"), 2 * MB)?;
-        }
+fn slow_rovers_share_urgent_work_that_one_fast_node_cannot_finish() -> Outcome {
+    for rovers in [4, 6] {
+        let keys = |speed| format!("storage = '64 GB'\nslots = 1\nspeed = {speed}");
+        let fleet = Script::new().nodes("rover", rovers, &keys("1.0"));
+        let (tasks, due) = (2 * rovers, 75 * MINUTE);
+        let maps = task(&format!("map/{{1..{tasks}}}"), "frame", 22 * 60, due, 5);
+        let mut world = fleet.nodes("lander", 1, &keys("2.0")).submit("lander-1", &maps).start();
+        world.connect_all(&everyone(&world), FAST);
+        world.run_until(15 * MINUTE)?;
+        world.put_now(everyone(&world)[0], "frame", 1_000)?;
         world.run_until(due)?;
-        assert!(world.audit().is_final("map"), "{frames} frames");
+        let late = (1..=tasks).filter(|k| !world.audit().is_final(&format!("map/{k}")));
+        assert_eq!(late.count(), 0, "{rovers} rovers");
         audited(world);
     }
+    Ok(())
+}
+
+#[test]
+fn a_task_does_not_wait_for_a_faster_peer_that_may_not_run_it() -> Outcome {
+    let map = task("map/0", "frame/0", 50 * 60, 75 * MINUTE, 5) + "nodes = ['rover-1']\n";
+    let mut world = team(1.0, 2.0).submit("rover-1", &map).start();
+    world.connect_all(&everyone(&world), FAST);
+    world.run_until(15 * MINUTE)?;
+    assert!(has_map(&mut world, 0, 53 * MINUTE)?);
+    audited(world);
     Ok(())
 }
 

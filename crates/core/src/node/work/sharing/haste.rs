@@ -1,22 +1,18 @@
 //! Work that is soon due does not wait for a peer's status, nor start on a slow node while a much
 //! faster one is about to get it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Earmarks;
 use crate::ids::{NodeId, TaskId};
 use crate::node::demand::{Duty, State};
 use crate::node::work::WorkMut;
-use crate::time::{MINUTE, Millis};
+use crate::time::Millis;
 
 /// A wait for the next status matters if it can take one part in this many of the time that is left.
 const STATUS_PARTS: u64 = 8;
 /// The same for a run on this node.
 const RUN_PARTS: u64 = 32;
-/// A run that takes more leaves too little for the tasks that follow it, which have the same deadline.
-const MOST_PARTS: u64 = 3;
-/// A link that has been up for this long is likely to last for some minutes more.
-const LASTING: Millis = 10 * MINUTE;
 const MUCH_FASTER: f64 = 2.0;
 /// A task is left for a faster peer for one part in this many of its run here.
 const PATIENCE_PARTS: u64 = 4;
@@ -27,8 +23,6 @@ pub struct Haste {
     is_pressed: bool,
     /// The tasks that have been left for a faster peer, and until when on the local clock.
     left: BTreeMap<TaskId, Millis>,
-    /// The ready tasks that would take too much of the time that is left here.
-    too_slow: BTreeSet<TaskId>,
 }
 
 impl WorkMut<'_> {
@@ -54,12 +48,6 @@ impl WorkMut<'_> {
         };
         let has_faster = || self.neighbours.peers.keys().any(|&peer| self.is_much_faster(peer));
         let is_slow = self.slow_run(duty).is_some() && has_faster();
-        if let Some(runtime) = self.slow_run(duty).filter(|&it| is_slow && it > left / MOST_PARTS)
-            && self.rescuer().is_some()
-            && self.work.haste.too_slow.insert(task)
-        {
-            self.work.haste.left.entry(task).or_insert(self.cx.now + runtime / PATIENCE_PARTS);
-        }
         if !is_slow && left / STATUS_PARTS >= self.cx.pace.status_period() {
             return;
         }
@@ -73,9 +61,7 @@ impl WorkMut<'_> {
     /// The peers to offer work to now, by the loads that they last told. The fastest comes first.
     pub fn peers_to_press(&mut self) -> Vec<NodeId> {
         let (agenda, haste) = (&self.agenda, &mut self.work.haste);
-        let is_ready = |&task: &TaskId| agenda.get(task).is_some_and(|it| it.state == State::Ready);
-        haste.left.retain(|task, _| is_ready(task));
-        haste.too_slow.retain(is_ready);
+        haste.left.retain(|&task, _| agenda.get(task).is_some_and(|it| it.state == State::Ready));
         haste.left.values().for_each(|&until| self.cx.wake_at(until));
         if !haste.is_pressed || !self.cx.is_due(self.cx.pace.offers.ready_at(false)) {
             return Vec::new();
@@ -87,23 +73,6 @@ impl WorkMut<'_> {
         let speed = |&node: &NodeId| self.cx.fleet.node(node).speed;
         peers.sort_by(|a, b| speed(b).total_cmp(&speed(a)));
         peers
-    }
-
-    /// The fastest of the much faster peers that are likely to stay. One that passes by would take the
-    /// work out of reach.
-    fn rescuer(&self) -> Option<NodeId> {
-        let peers = self.neighbours.peers.iter().filter(|&(&node, peer)| {
-            let is_mate = self.cx.fleet.are_of_one_team(&[self.cx.me, node]);
-            self.is_much_faster(node) && (is_mate || self.cx.now - peer.since >= LASTING)
-        });
-        let speed = |&node: &NodeId| self.cx.fleet.node(node).speed;
-        peers.map(|(&node, _)| node).max_by(|a, b| speed(a).total_cmp(&speed(b)))
-    }
-
-    /// The tasks that this peer gets whatever the policy says.
-    pub(super) fn too_slow_for(&self, peer: NodeId) -> impl Iterator<Item = TaskId> {
-        let tasks = Some(&self.work.haste.too_slow).filter(|it| !it.is_empty());
-        tasks.filter(|_| self.rescuer() == Some(peer)).into_iter().flatten().copied()
     }
 
     /// Keeps slow runs from starting here while their inputs cross to the peer.
