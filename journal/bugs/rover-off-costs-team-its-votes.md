@@ -10,7 +10,7 @@
 
 **Cost.** The seat of a destroyed rover is replaced later: after between one hour and the fleet's `silence`, by how long rovers have been away before. `retire` replaces it at once.
 
-**What it leaves.** A rover that has been away for longer as the cut begins has lost its seat, and a team of three then waited, until [seats became uneven](known-absent-rover-costs-team-votes.md). Never replacing it would leave the term unable to bear the next loss.
+**What it leaves.** A rover that has been away for longer as the cut begins has lost its seat, and a team of three then still waits. `known_issue_a_team_accepts_though_that_rover_was_off_for_hours` is expected to fail. Never replacing it would leave the term unable to bear the next loss.
 
 ## Why no length serves both
 
@@ -21,4 +21,6 @@ Take rovers A, B and C, where C is away. Say that A, B and a restarted C can acc
 For the team's last rover to accept with the landers, whichever it is, that must hold of A with the landers and of B with the landers. Any two of A, B and the landers would do, which is a term of three members.
 Such a term cannot bear one destroyed member and one that restarts. It would trade these waits for one that needs an operator, and was not built.
 
-That argument overlooked that C can keep a seat which is too small to tip any vote without A or B.
+[A script on real nodes](../../tests/bugs/known-absent-rover-costs-team-votes/README) shows it too, and is expected to fail.
+
+The argument counts only equal seats. [Uneven ones](known-absent-rover-costs-team-votes.md) ended this wait, but brought others.

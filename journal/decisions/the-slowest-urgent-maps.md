@@ -11,7 +11,7 @@ They are without the bulk, as from `bench/urgent_maps.py --no-bulk`. Seeds 5101 
 | No first term. A team's panel needed three of its first three rovers and a lander, and five named rovers needed four | 5101, team 6: four rovers waited all day for the fifth | Six electors |
 | Five named rovers began their first term only with the first plan, when two had left | 5101, team 3 | It opens before there is a plan |
 | A named team was seated like any panel, with two seats for the home and one or two for rovers that had passed by. When the home restarted, the team was too few | 5107, team 5: all five were in reach | It sits as a team |
-| Three were left of five with one seat each, and one restarted | 5104, team 4 | Uneven seats |
+| Three were left of five with one seat each, and one restarted | 5104, team 4 | Uneven seats, which were [undone](#what-was-undone) |
 | A rover at a twenty-fifth of the usual speed began a mesh that took it twelve minutes, beside a faster mate | 5106, team 4 | It handed that on, which was [undone](#what-was-undone) |
 | Only two of the team were in reach, or three that never had a term | 5102, team 10 | [Nothing](#what-stands-in-the-way) |
 
@@ -77,6 +77,8 @@ With a panel that waits for a plan to name its team, and the options that lost, 
 
 ## Uneven seats
 
+This describes [a patch](#what-was-undone), and no longer the product.
+
 A term ends if those who answer, without the largest that has restarted, hold half of the seats. Three rovers with two seats each, beside two members with one, do that whichever of them restarts.
 Any two of them and any other member are a majority, and the term bears a destroyed member as before. It gives up only the majority of one rover with both others.
 [Two rovers](../bugs/known-absent-rover-costs-team-votes.md) get like seats.
@@ -99,6 +101,7 @@ A tester that is a model found ordinary cases in which these did much worse than
 | Change | It gained by itself | What it broke |
 | --- | --- | --- |
 | [Handing on](the-slowest-urgent-maps-handing-on.patch) | 5 maps on two seeds | [7 of 12 tasks were late beside idle rovers](../bugs/slow-rovers-hand-all-to-one-fast-node.md), and [a task waited for a peer that may not run it](../bugs/task-waits-for-peer-that-may-not-run-it.md) |
+| [Uneven seats](the-slowest-urgent-maps-uneven-seats.patch) | 1 map on two seeds, and [a known issue](../bugs/known-absent-rover-costs-team-votes.md) in part | [Three of five rovers accepted nothing beside their landers](../bugs/convoy-seats-stall-the-majority.md) |
 
 ## What lost
 

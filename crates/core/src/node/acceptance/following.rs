@@ -13,8 +13,6 @@ use crate::node::directory::due;
 /// The nodes that take seats before any others.
 pub struct Circle {
     pub nodes: Vec<NodeId>,
-    /// Those of them that are a team's rovers, if the seats are with a team.
-    pub mates: Vec<NodeId>,
     /// How many members the term should have.
     pub size: usize,
     /// Those that keep their seats through an ordinary gap. With outsiders in their place, the team could
@@ -39,7 +37,6 @@ impl AcceptanceMut<'_> {
         let of_team = |team: Vec<NodeId>| {
             let mut nodes =
                 Vec::from_iter(team.iter().copied().filter(|&it| !self.cx.is_retired(it)));
-            let mates = nodes.clone();
             let is_awaited = |&node: &NodeId| !self.cx.absences.is_overdue(node);
             let awaited = Vec::from_iter(nodes.iter().copied().filter(is_awaited));
             if nodes.len() <= LEAST_MEMBERS {
@@ -48,7 +45,7 @@ impl AcceptanceMut<'_> {
                 nodes.extend(around.into_iter().find(|node| !team.contains(node)));
             }
             let size = awaited.len() + usize::from(awaited.len() <= LEAST_MEMBERS);
-            Circle { size: size.max(LEAST_MEMBERS).min(most), nodes, mates, awaited }
+            Circle { size: size.max(LEAST_MEMBERS).min(most), nodes, awaited }
         };
         let Some(team) = self.cx.fleet.team_with_panel(witnesses) else {
             let is_team = (LEAST_MEMBERS..=most).contains(&witnesses.len())
@@ -65,7 +62,7 @@ impl AcceptanceMut<'_> {
             let seen = self.selection().sighting(home);
             if !seen.is_retired && seen.start.is_some() && seen.silence < ORDINARY_GAP {
                 let nodes = [home].into_iter().chain(self.cx.fleet.panel_around(home)).collect();
-                return Some(Circle { nodes, size: most, mates: Vec::new(), awaited: Vec::new() });
+                return Some(Circle { nodes, size: most, awaited: Vec::new() });
             }
         }
         Some(of_team(team))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::AcceptanceMut;
 use super::following::Circle;
 use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting, is_turn_over};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::{Lattice, Shared};
@@ -500,7 +500,7 @@ impl AcceptanceMut<'_> {
             nodes.map(sight).collect(),
             terms,
             self.neighbours.contacts.well_connected,
-            circle,
+            if circle.is_some() { Role::Rover } else { Role::Lander },
         )
     }
 }

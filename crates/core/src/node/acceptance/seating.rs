@@ -2,8 +2,6 @@
 //!
 //! These are guesses from who was heard of lately. A wrong one costs time, and never a promise.
 
-mod teams;
-
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +31,6 @@ pub struct Sighting {
     pub is_linked: bool,
     /// The news came by letter.
     pub is_mailed: bool,
-    pub linked_for: Millis,
     pub unlinked_for: Millis,
     pub silence: Millis,
     pub is_retired: bool,
@@ -91,8 +88,6 @@ pub struct Attendance {
     is_steady: bool,
     /// The role of the witnesses that see to the first term.
     founding_role: Role,
-    /// The mates that a team has left behind, though they may not yet count as absent.
-    behind: Vec<NodeId>,
 }
 
 impl Attendance {
@@ -101,11 +96,9 @@ impl Attendance {
         nodes: BTreeMap<NodeId, Sighting>,
         terms: &Terms,
         is_steady: bool,
-        circle: Option<&Circle>,
+        founding_role: Role,
     ) -> Self {
-        let founding_role = if circle.is_some() { Role::Rover } else { Role::Lander };
-        let behind = circle.map_or_else(Vec::new, |it| teams::left_behind(&it.mates, &nodes));
-        let mut attendance = Self { me, nodes, patience: 0, is_steady, founding_role, behind };
+        let mut attendance = Self { me, nodes, patience: 0, is_steady, founding_role };
         // Silence is measured against that of a quorum. So a node that is itself cut off misses
         // nobody, and neither does one in a fleet where all news is slow.
         let is_enough = |&age: &Millis| attendance.are_enough(terms, |seen| seen.silence <= age);
@@ -197,8 +190,7 @@ impl Attendance {
 
     /// The one node that proposes when there is no hurry, so that proposals seldom collide.
     pub fn convener(&self, terms: &Terms) -> Option<NodeId> {
-        let is_here = |&node: &NodeId| self.present(node).is_some() && !self.behind.contains(&node);
-        self.line(terms).into_iter().find(is_here)
+        self.line(terms).into_iter().find(|&node| self.present(node).is_some())
     }
 
     /// How many go before this node, if those linked to it cannot accept as things stand, but could
@@ -220,9 +212,6 @@ impl Attendance {
     pub fn choose_seats(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
         let Quorum { deputies, notes } = choosing.quorum;
         let members = self.choose_members(terms, choosing);
-        if let Some(seats) = self.seats_of_few(&members, terms, choosing) {
-            return seats;
-        }
         let is_named = members.len() > deputies + 1;
         // A smaller term needs fewer votes, so that as many of its members may be cut off.
         let notes = notes.min((members.len() / 2).saturating_sub(1).max(LEAST_NOTES));

@@ -297,7 +297,6 @@ impl Selection<'_> {
             start: linked.or(self.cx.clocks.last_heard(node, self.cx.now).map(|(start, _)| start)),
             is_linked: linked.is_some(),
             is_mailed: linked.is_none() && self.cx.postmark(node).is_some(),
-            linked_for: self.neighbours.peers.get(&node).map_or(0, |it| self.cx.now - it.since),
             unlinked_for: self.cx.now - parted.unwrap_or(self.cx.now),
             silence: if linked.is_some() { 0 } else { self.cx.clocks.silence(node, self.cx.now) },
             is_retired: self.cx.is_retired(node),

@@ -112,24 +112,37 @@ fn a_team_opens_a_term_before_the_first_plan_that_names_it() -> Outcome {
 }
 
 #[test]
-fn three_that_are_left_of_a_team_go_on_through_a_restart_of_each() -> Outcome {
-    // In the longer wait, nodes from outside take the seats of the two that have gone.
-    for (names_team, wait) in [(false, 25 * MINUTE), (true, 25 * MINUTE), (false, 4 * HOUR)] {
+fn any_three_of_a_team_accept_after_three_have_driven_together() -> Outcome {
+    for (names_team, returns) in [(false, 0), (false, 2), (true, 1)] {
         let mut world = own_plan(names_team, "1m");
-        let (team, mut others) = (world.ids(TEAM), everyone(&world));
-        world.connect_all(&others, FAST);
+        let team = world.ids(TEAM);
+        world.connect_all(&everyone(&world), FAST);
         world.run_for(HOUR)?;
-        others.retain(|node| !team[..2].contains(node));
-        keep_only(&mut world, if wait > HOUR { &others } else { &team[2..] });
-        world.run_for(wait)?;
-        keep_only(&mut world, &team[2..]);
-        for &node in &team[2..] {
-            world.inject(node, FaultKind::Crash { lasting: MINUTE });
-            world.run_for(5 * MINUTE)?;
-        }
-        assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE), "{names_team}, {wait}");
+        keep_only(&mut world, &team[..3]);
+        world.run_for(25 * MINUTE)?;
+        let camp = [&world.ids(LANDERS)[..], &[team[returns]], &team[3..]].concat();
+        keep_only(&mut world, &camp);
+        assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE), "{names_team}, {returns}");
         audited(world);
     }
+    Ok(())
+}
+
+#[test]
+fn the_landers_go_on_with_the_rest_of_a_team_when_the_two_that_had_stayed_leave() -> Outcome {
+    let mut world = own_plan(false, "1m");
+    let (team, landers) = (world.ids(TEAM), world.ids(LANDERS));
+    let mut camp = [&landers[..], &team].concat();
+    world.connect_all(&camp, FAST);
+    world.run_for(HOUR)?;
+    for gone in &team[2..] {
+        camp.retain(|node| node != gone);
+        keep_only(&mut world, &camp);
+        world.run_for(3 * HOUR)?;
+    }
+    keep_only(&mut world, &[&landers[..], &team[2..]].concat());
+    assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
+    audited(world);
     Ok(())
 }
 
