@@ -9,7 +9,7 @@ They are without the bulk, as from `bench/urgent_maps.py --no-bulk`. Seeds 5101 
 | Cause on those seeds | Example | What was done |
 | --- | --- | --- |
 | No first term. A team's panel needed three of its first three rovers and a lander, and five named rovers needed four | 5101, team 6: four rovers waited all day for the fifth | Six electors |
-| Five named rovers began their first term only with the first plan, when two had left | 5101, team 3 | It opens before there is a plan |
+| Five named rovers began their first term only with the first plan, when two had left | 5101, team 3 | It opened before there was a plan, which was [undone](#what-was-undone) |
 | A named team was seated like any panel, with two seats for the home and one or two for rovers that had passed by. When the home restarted, the team was too few | 5107, team 5: all five were in reach | It sits as a team |
 | Three were left of five with one seat each, and one restarted | 5104, team 4 | Uneven seats, which were [undone](#what-was-undone) |
 | A rover at a twenty-fifth of the usual speed began a mesh that took it twelve minutes, beside a faster mate | 5106, team 4 | It handed that on, which was [undone](#what-was-undone) |
@@ -73,7 +73,7 @@ The witnesses, and so the ids, stay. The rule for opening is the same too, and o
 
 The model check plays every pair of groups with every lost disk between them. It holds for four of five and of six. It fails if a bare majority may open, and if one node counts by the old four.
 
-With a panel that waits for a plan to name its team, and the options that lost, metadata changed by -0.5 to +0.5% on four seeds. Idle panels [cost more in large fleets](escrow-of-acceptance.md#what-it-cost), so those over 128 nodes keep none.
+With a panel that waits for a plan to name its team, and the options that lost, metadata changed by -0.5 to +0.5% on four seeds. Idle panels [cost more in large fleets](escrow-of-acceptance.md#what-it-cost), so those over 128 nodes kept none.
 
 ## Uneven seats
 
@@ -102,6 +102,7 @@ A tester that is a model found ordinary cases in which these did much worse than
 | --- | --- | --- |
 | [Handing on](the-slowest-urgent-maps-handing-on.patch) | 5 maps on two seeds | [7 of 12 tasks were late beside idle rovers](../bugs/slow-rovers-hand-all-to-one-fast-node.md), and [a task waited for a peer that may not run it](../bugs/task-waits-for-peer-that-may-not-run-it.md) |
 | [Uneven seats](the-slowest-urgent-maps-uneven-seats.patch) | 1 map on two seeds, and [a known issue](../bugs/known-absent-rover-costs-team-votes.md) in part | [Three of five rovers accepted nothing beside their landers](../bugs/convoy-seats-stall-the-majority.md) |
+| [Opening ahead](the-slowest-urgent-maps-opening-ahead.patch) | 7 maps on four seeds | [A whole team could not accept the first plan that named it](../bugs/idle-team-panel-drifts-to-landers.md) |
 
 ## What lost
 

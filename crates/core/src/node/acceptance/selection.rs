@@ -5,7 +5,7 @@
 //! The witnesses open a panel's first term, and later terms replace any that are lost.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::seating::{ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role, WITNESSES};
@@ -122,9 +122,6 @@ impl Selection<'_> {
                 || fleet.team_with_panel(panel).is_some();
             panel.len() > 1 && fleet.electors(panel).contains(&me) && is_in_charge
         });
-        // An urgent plan is told to name its team. In a large fleet, idle panels cost too much for that.
-        let team = fleet.team_of(me).filter(|it| it.len() >= WITNESSES && !self.cx.has_basins());
-        panels.extend(team.map(|team| fleet.witnesses_for(&team, &BTreeSet::new())));
         panels
     }
 

@@ -99,19 +99,6 @@ fn any_four_of_a_team_and_its_lander_open_its_first_term() {
 }
 
 #[test]
-fn a_team_opens_a_term_before_the_first_plan_that_names_it() -> Outcome {
-    let mut world = own_plan(true, "1h");
-    let team = world.ids(TEAM);
-    world.connect_all(&team, FAST);
-    world.run_for(MINUTE)?;
-    keep_only(&mut world, &team[2..]);
-    world.run_until(HOUR)?;
-    assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
-    audited(world);
-    Ok(())
-}
-
-#[test]
 fn any_three_of_a_team_accept_after_three_have_driven_together() -> Outcome {
     for (names_team, returns) in [(false, 0), (false, 2), (true, 1)] {
         let mut world = own_plan(names_team, "1m");
@@ -141,6 +128,23 @@ fn the_landers_go_on_with_the_rest_of_a_team_when_the_two_that_had_stayed_leave(
         world.run_for(3 * HOUR)?;
     }
     keep_only(&mut world, &[&landers[..], &team[2..]].concat());
+    assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_team_that_left_one_by_one_accepts_the_first_plan_that_names_it() -> Outcome {
+    let mut world = own_plan(true, "16h");
+    let (team, mut camp) = (world.ids(TEAM), everyone(&world));
+    world.connect_all(&camp, FAST);
+    world.run_for(HOUR)?;
+    for gone in 1..=team.len() {
+        camp.retain(|node| !team[..gone].contains(node));
+        keep_only(&mut world, &camp);
+        world.connect_all(&team[..gone], FAST);
+        world.run_for(3 * HOUR)?;
+    }
     assert!(accepts(&mut world, team[4], "own/10", 10 * MINUTE));
     audited(world);
     Ok(())
