@@ -18,4 +18,28 @@ and no other node may run it. So every node sees the same, and must accept X in 
 
 [Seed 2046000012](../runs/seeds-of-0.8.0.md#a-sole-host-with-a-stuck-bit) meets it on 0.7.0.
 
-Swarm seeds 3045130016 and 3045130017 fail alike, also on 5a9f84ea. In each, the task names one host, whose bit is stuck. Only the first was traced, to four runs on that host.
+## Two more seeds
+
+Both were traced on 5a9f84ea, and are this bug. In each, the task names one host, whose bit is stuck and whose runs are all unsure. That host was never told of a verdict.
+
+| Seed | The task's runs | Flagged after | Accepted |
+| --- | --- | --- | --- |
+| 3045130016 | Two that differ, and then two equal wrong ones | The second | The equal ones |
+| 3045130017 | A wrong one, another, and the first again | The second | The equal ones |
+
+## Tried: evidence from the host's other work
+
+The argument above looks at one task. Other nodes may know more of the host, so [a patch](sole-host-with-a-stuck-bit.patch) on 31fa8eb3 lets their cards decide whether it may outvote itself.
+Five linked nodes first share 3,000 other tasks, or none. Then the host gets 40 of its own, and three of its runs in ten are cut. This is how many are accepted in six hours, in one run each:
+
+| The host may outvote itself | Sound | Sound, no other work | Stuck on a fifth | Stuck on all | Wrong bytes accepted for a flagged task |
+| --- | --: | --: | --: | --: | --- |
+| Always, as now | 37 | 39 | 40 | 40 | Yes |
+| Unless it is faulty, or another node has contradicted it | 37 | 39 | 40 | 40 | Yes |
+| Only once others have also borne it out eight times | 21 | 20 | 19 | 27 | No |
+
+The first rule never applied, and the second refused the sound host as often as the earlier attempt did. So the cards said nothing either way.
+That is probably because another node confirms an unsure run where it can, so that few of the host's results stand alone and are checked. It was not traced.
+Under the second rule, all 27 results of the host that is stuck on all were still wrong, and unflagged. Neither rule was kept.
+
+**What is left to try.** Count it for or against a host when another node's second run equals or outvotes a result that it gave twice. That would help only a host that also has work which others may run.
