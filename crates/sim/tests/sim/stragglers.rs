@@ -129,7 +129,9 @@ fn an_input_that_all_tasks_read_goes_to_all_idle_peers_at_once() -> Outcome {
 /// The rover deals some tokens to nodes that it heard of just before.
 #[test]
 fn a_home_that_took_a_plan_alone_waits_for_no_holder() -> Outcome {
-    for (deadline, lease) in [("2h", HOUR / 4), ("1d", 3 * HOUR)] {
+    for (deadline, lease, has_visit) in
+        [("2h", HOUR / 4, false), ("1d", 3 * HOUR, false), ("2h", HOUR / 4, true)]
+    {
         let keys = format!("runtime = '60s'\ndeadline = '{deadline}'");
         let mut world =
             with_plan(Script::new().rovers(3, "64 GB").landers(2), "rover-1", 60, &keys);
@@ -137,6 +139,13 @@ fn a_home_that_took_a_plan_alone_waits_for_no_holder() -> Outcome {
         world.run_for(SUBMITTED - 10 * MINUTE)?;
         for &other in &all[1..] {
             world.cut(all[0], other);
+        }
+        if has_visit {
+            world.cut_all(&all);
+            world.run_for(11 * MINUTE)?;
+            world.connect(all[0], all[1], crate::FAST);
+            world.run_for(MINUTE)?;
+            world.cut(all[0], all[1]);
         }
         let has_run_all = |world: &Simulation| {
             (1..=60).all(|i| !world.audit().runners(&format!("t/{i}")).is_empty())
