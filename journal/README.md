@@ -60,6 +60,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Compiling a bundle's Python](decisions/compiling-bundles.md)
 - [Confirming an unsure run](decisions/confirming-unsure-runs.md)
 - [Copy tokens](decisions/copy-tokens.md)
+- [Costs of plans that grew faster than the job](decisions/costs-of-plans-that-grew.md)
 - [Data at rest gets a third copy, as cache](decisions/third-copies.md)
 - [Data that no task reads](decisions/data-that-no-task-reads.md)
 - [Driving the core without waiting for the disk](decisions/driver.md)
@@ -118,6 +119,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Saying which tasks, names and hours a planner means](decisions/planners-selections.md)
 - [Scheduling by prices](decisions/prices.md)
 - [Several outputs: each is an ordinary task](decisions/several-outputs.md)
+- [Sharing work while the way home is open](decisions/open-ways.md)
 - [Showing a faulty node, and ordering by it](decisions/showing-a-faulty-node.md)
 - [Sleep and energy](decisions/sleep-and-energy.md)
 - [Slips that leave a plan valid](decisions/slips-in-plans.md)
@@ -126,6 +128,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Standing plans](decisions/standing-plans.md)
 - [Starting on an old store](decisions/starting-on-an-old-store.md)
 - [Stems for data that does not drain](decisions/stems-for-undrained-data.md)
+- [Stores that keep pace](decisions/stores-that-keep-pace.md)
 - [Stowing: a lander's memory over many sols](decisions/stowing.md)
 - [Submitting ahead](decisions/submitting-ahead.md)
 - [Taking over as a plan's home](decisions/taking-over.md)
@@ -144,6 +147,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The references for commands and calls are generated](decisions/generated-references.md)
 - [The rounds of a repeat are one class](decisions/rounds-are-one-class.md)
 - [The simulator and the swarm](decisions/swarm.md)
+- [The slowest urgent maps](decisions/the-slowest-urgent-maps.md)
 - [The state machine is four crates](decisions/four-crates.md)
 - [The status of a revised plan](decisions/status-of-a-revised-plan.md)
 - [The swarm draws every command, and judges deletions from its own record](decisions/swarm-sees-deletions.md)
@@ -169,8 +173,10 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [What to keep on a full disk](decisions/cache.md)
 - [What was announced stays readable](decisions/announced-results-stay-readable.md)
 - [When a keeper is away](decisions/overdue-keepers.md)
+- [When the last tasks of a plan are held up](decisions/stragglers.md)
 - [When to claim](decisions/when-to-claim.md)
 - [Where a second run is made, and what it costs](decisions/where-a-second-run-is-made.md)
+- [Where a tiny task's slot goes](decisions/a-tiny-tasks-slot.md)
 - [Where bytes live](decisions/store.md)
 - [Which bytes cross which link](decisions/hauling.md)
 - [Which names a node asks for](decisions/windows.md)
@@ -325,6 +331,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A closed `/tmp` cut both runs](bugs/closed-tmp-cuts-both-runs.md)
 - [A closed pipe turned a failure into exit 0](bugs/closed-pipe-turns-failure-into-0.md)
 - [A contact stopped after 2,048 packs](bugs/contact-stops-after-2048-packs.md)
+- [A convoy's seats stalled the majority of its team](bugs/convoy-seats-stall-the-majority.md)
 - [A copied program turned off the vouch for a kind's installed files](bugs/copied-program-skips-vouching.md)
 - [A copy into a folder above a readable one threw away every run](bugs/copy-beside-readable-stops-tasks.md)
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
@@ -339,6 +346,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A cut file or cell can equal a whole one](bugs/whole-or-cut.md)
 - [A cut-off rover said that a sound plan could not finish](bugs/stale-terms-end-wait.md)
 - [A cut-off team accepted nothing if one of its rovers was off as the cut began](bugs/rover-off-costs-team-its-votes.md)
+- [A cut-off team accepts nothing if a rover had been away for hours (open)](bugs/known-absent-rover-costs-team-votes.md)
 - [A cut-off team does not accept some of its own plans](bugs/team-waits-for-some-of-its-plans.md)
 - [A cut-off team that had lost a rover accepted nothing after a restart](bugs/retired-mate-seats-outsider.md)
 - [A dead disk behind an automount kept a node down for 16 minutes](bugs/automount-keeps-node-down.md)
@@ -380,6 +388,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A full host fetched inputs for ever, and ran nothing](bugs/inputs-drive-each-other-out.md)
 - [A full rover had two empty landers delete pinned data](bugs/full-rover-deletes-landers-copies.md)
 - [A full rover refuses a repeat whose pack has a released item](bugs/released-neighbour-refuses-repeat.md)
+- [A further copy went to every rover in turn](bugs/further-copy-goes-to-every-rover.md)
 - [A gate rounded large whole numbers](bugs/gate-rounds-large-whole-numbers.md)
 - [A gate takes two spellings of one large float for two numbers](bugs/gate-takes-one-float-for-two.md)
 - [A gather got no edition without the input of its priority](bugs/sealed-out-priority-stops-editions.md)
@@ -428,7 +437,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A list in an input hid unread data](bugs/wait-misses-unread-behind-list.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
-- [A lone home waits for holders that cannot know of its plan (open)](bugs/cut-off-home-waits-for-absent-holders.md)
+- [A lone home waited again after one short contact](bugs/lone-home-waits-after-one-contact.md)
+- [A lone home waited for holders that could not know of its plan](bugs/cut-off-home-waits-for-absent-holders.md)
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
 - [A long name that did not start in UTF-8 could not be packed](bugs/long-foreign-name-fails-folder.md)
@@ -439,7 +449,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A mail folder that is moved away is not made again](bugs/moved-outbox-never-made-again.md)
 - [A mark revived an outdated acknowledgment](bugs/mark-revives-outdated-acknowledgment.md)
 - [A marked result never reached its new home](bugs/marked-result-never-reaches-home.md)
-- [A mate's result takes a rover's two days (open)](bugs/mates-result-takes-two-days.md)
+- [A mate's result took a rover's two days](bugs/mates-result-takes-two-days.md)
 - [A merge left out a rotten put without a word](bugs/merge-drops-rotten-put-unlogged.md)
 - [A merge that lacked inodes was never tried again](bugs/freed-inodes-never-end-leftover.md)
 - [A mount that dropped for a moment made a rover delete sound frames](bugs/remount-deletes-unsaved-data.md)
@@ -466,6 +476,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A note that began with "# " dropped its row](bugs/csv-quoted-note-drops-row.md)
 - [A pack larger than a file system's free room never displaced released data](bugs/large-pack-never-lands-over-released.md)
 - [A pack that came by letter freed no inodes](bugs/letter-frees-no-inodes.md)
+- [A pack that comes both ways takes twice its room](bugs/pack-that-comes-both-ways-fills-disk.md)
 - [A pack that needs two passes never arrives if its sender restarts between them](bugs/letters-restart-resends-from-zero.md)
 - [A pack that was closed on a full disk never got its backup](bugs/full-disk-drops-backup-for-good.md)
 - [A pack that was posted on a dead route waited behind all others on a live one](bugs/dead-route-demotes-urgent-pack.md)
@@ -478,7 +489,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A pin that survives only in a letter stopped no sweep](bugs/hold-only-in-a-letter.md)
 - [A pin was not met, and a result not delivered, over two hops by letter](bugs/pin-unmet-over-two-hops.md)
 - [A pinned last copy was evicted](bugs/pinned-last-copy-evicted.md)
-- [A pinned repeat undoes a release (open)](bugs/pinned-repeat-undoes-release.md)
+- [A pinned repeat undid a release](bugs/pinned-repeat-undoes-release.md)
 - [A plan came without its tokens](bugs/plan-without-tokens.md)
 - [A plan that named two retired witnesses was taken, and never accepted](bugs/retired-witnesses-block-plan.md)
 - [A plan's `args` were dropped in silence if its kind took none](bugs/args-dropped-for-kind-without-them.md)
@@ -670,15 +681,18 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task that overran short spans is held back in the long one in which it fits](bugs/task-misses-its-long-span.md)
 - [A task that was named like a redo lost the version that it named](bugs/namesake-loses-named-version.md)
 - [A task that was skipped between its two runs stayed saved](bugs/skipped-task-stays-saved.md)
+- [A task waited for a faster peer that may not run it](bugs/task-waits-for-peer-that-may-not-run-it.md)
 - [A task waited for its second run for good after a rollback](bugs/second-run-never-comes-after-rollback.md)
 - [A task was accepted as empty if its priority came from an empty result](bugs/empty-priority-finding-empties-gather.md)
 - [A task was closed in a term, and never became final](bugs/closed-in-a-plan-unknown-to-the-proposer.md)
 - [A task's only other host never claimed it from afar](bugs/far-host-never-claims.md)
 - [A task's page cancelled another plan's task (W7)](bugs/w7-order-for-other-plan.md)
 - [A task's paths ended with its first thread](bugs/main-thread-exit-loses-paths.md)
+- [A team at its reserve refused an input of two bytes](bugs/team-at-reserve-refuses-tiny-input.md)
 - [A team beside full landers reports a runway while a plan is ahead](bugs/full-landers-put-work-off.md)
 - [A team that showed a runway left new raw data on one disk, though a mate had room](bugs/short-runway-saves-nothing.md)
 - [A team that was cut off could not evict](bugs/cut-off-team-cannot-evict.md)
+- [A team's idle panel drifted to the landers](bugs/idle-team-panel-drifts-to-landers.md)
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
 - [A token that had made 16 hops did not leave for a second run](bugs/travelled-token-gets-no-second-run.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
@@ -889,6 +903,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [memory-limit-ends-with-main-thread](bugs/memory-limit-ends-with-main-thread.md)
 - [mismatch-unflagged-after-30-sols, and wrong-wall-drops-fingerprints](bugs/mismatch-unflagged-after-30-sols.md)
 - [named-path-opens-private-files](bugs/named-path-opens-private-files.md)
+- [Names that a seal had ruled out starved a gather](bugs/ruled-out-names-starve-gather.md)
 - [New outputs were mixed into an outdated folder](bugs/latest-mixes-old-folder-with-outputs.md)
 - [newer-version-shown-as-failed](bugs/newer-version-shown-as-failed.md)
 - [No checkpoint is kept if each is replaced before the node has copied it](bugs/quick-checkpoints-never-kept.md)
@@ -918,6 +933,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One bit in the schema erased every dataset](bugs/schema-bit-erases-all-data.md)
 - [One failed read at a start cut the log, and lost a confirmed cancel](bugs/one-read-error-cuts-log.md)
 - [One failed write dropped all vouches](bugs/failed-write-drops-vouches.md)
+- [One faulty checker gets a steady kind said to vary](bugs/one-checker-names-a-steady-kind.md)
 - [One file on two sides of a new version was accepted twice](bugs/one-file-two-versions-two-plans.md)
 - [One lost disk turned an accepted task into a disputed one](bugs/accepted-then-disputed.md)
 - [One name that the disk refused stopped `get --plan`](bugs/long-name-stops-get-plan.md)
@@ -1050,6 +1066,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [skipped-twin-hides-real-output](bugs/skipped-twin-hides-real-output.md)
 - [Sleep excused every run of a kind with checkpoints, even one that made none](bugs/checkpoint-kind-cut-every-wake.md)
 - [Slow checks had right results flagged](bugs/many-doubts-flag-right-results.md)
+- [Slow rovers handed all urgent work to one fast node](bugs/slow-rovers-hand-all-to-one-fast-node.md)
 - [small-file-system-fetches-nothing](bugs/small-file-system-fetches-nothing.md)
 - [small-files-hide-full-disk](bugs/small-files-hide-full-disk.md)
 - [standing-plan-waits-for-absent-rover](bugs/standing-plan-waits-for-absent-rover.md)
@@ -1130,6 +1147,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [twin-input-never-fetched](bugs/twin-input-never-fetched.md)
 - [twin-unreadable-once-print-expires](bugs/twin-unreadable-once-print-expires.md)
 - [twins-released-before-upgrade](bugs/twins-released-before-upgrade.md)
+- [Two alarms of random loads](bugs/two-alarms-of-random-loads.md)
 - [Two correspondents whose clocks were both reset ignore each other](bugs/letters-two-reset-clocks.md)
 - [Two distrusted nodes vouched for each other](bugs/distrusted-nodes-vouch-for-each-other.md)
 - [Two late disks let a task be accepted twice](bugs/late-disks-accept-twice.md)

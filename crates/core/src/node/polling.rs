@@ -93,6 +93,7 @@ impl Node {
             self.settle();
             for plan in misled {
                 self.plans_mut().adopt_afresh(plan);
+                self.names_mut().forget_missing(plan, 0..u32::MAX);
             }
             self.settle();
         }

@@ -37,6 +37,7 @@ mod relays;
 mod releasing;
 mod repairing;
 mod reserve;
+mod ruled_out;
 mod runway;
 mod salvage;
 mod scheduling;

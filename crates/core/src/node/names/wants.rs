@@ -167,8 +167,12 @@ impl NamesMut<'_> {
         let recalled = self.recall_displaced();
         let mut missing = std::mem::take(&mut self.requests.missing);
         let rank = |task| rank_of(self.agenda, task);
+        let is_ruled_out = |Reader { task, position }| {
+            self.plans.get(&task.plan).is_some_and(|it| it.is_void(task.index, position))
+        };
         let mut names = missing.pick(most_inputs, moment, rank, |name, reader| {
             (self.requests.displaced.pack_of(name).is_none() || recalled.contains(&name))
+                && !is_ruled_out(reader)
                 && !self.lookup().has_final_copies(name)
                 && (self.agenda.short.contains(&reader.task)
                     || self
