@@ -7,10 +7,10 @@
 **First fix.** A coming repeat is made again in any case, so revising it with the same file reads the redo. `redo` names the repeats that need this. But a node that had not heard of the correction could not warn, and reads said nothing.
 
 **Second fix.** A corrected task is *outdated* while it reads what a later round of its repeat has given up, and so is all that is built on it. `--latest` then exits 1, as after a revision of the input.
-That follows from the plans alone, so every node finds it, in whatever order it hears of them. It ends if the redo is withdrawn, or the repeat is revised again.
+It ends if the redo is withdrawn, or the repeat is revised again. This fix went by the last round alone, which gave two regressions and left two gaps. [One rule](../decisions/what-a-repeat-is-meant-to-read.md) answers them.
 
 A correction may name a redo on purpose while its repeat reads that anyway. Revising it again would change nothing, so it would stay outdated after a second redo. The revision now lists such inputs as named.
-By reading, that is missed if 0.7.0 made the revision, or if the named redo was itself revised. A read by the full name, without `--latest`, still works.
+Where that is missed, [revising it again ends the mark](upgraded-named-redo-stays-outdated.md).
 
 **Tests.** The script, and in crates/core/tests/nodes/standing/renewals/latest.rs `a_correction_is_outdated_while_it_reads_what_its_repeat_no_longer_does` and the two beside it.
 

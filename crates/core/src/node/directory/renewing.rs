@@ -13,7 +13,7 @@ use crate::plan::{Chooser, Doings, Plan, Renewal, Repeat, Verdicts, Versions};
 use crate::time::Millis;
 
 /// The plans that may have newer results for a repeat's inputs.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sources {
     revisions: BTreeSet<PlanId>,
     /// Those that it may read.
@@ -39,6 +39,13 @@ impl Findings {
             *self = Self { basis: (plans, doings.clone()), verdicts: Verdicts::default() };
         }
         &mut self.verdicts
+    }
+}
+
+impl Sources {
+    /// Whether the plan's tokens or record bear on them.
+    pub fn depend_on(&self, plan: PlanId) -> bool {
+        self.doings.contains_key(&plan)
     }
 }
 
@@ -165,14 +172,26 @@ impl Directory {
             })
         };
         let newer = self.standing.redos.iter().filter(|it| *it.1 >= since).map(|it| *it.0);
-        let read = earlier.def().renewal().into_iter().flat_map(|it| it.substitutes.values());
+        Some(newer.filter(may_supply).chain(self.redos_in_use(cx, schedule, earlier)).collect())
+    }
+
+    pub(super) fn redos_in_use(&self, cx: &Context, schedule: &Repeat, by: &Plan) -> Vec<PlanId> {
+        let read = by.def().renewal().into_iter().flat_map(|it| it.substitutes.values());
         let in_use = read.flat_map(|name| self.stands_for(name)).filter_map(|it| it.1);
-        let in_use = in_use.filter(|&redo| !self.passes_over(cx, schedule, redo));
-        Some(newer.filter(may_supply).chain(in_use).collect())
+        in_use.filter(|&redo| !self.passes_over(cx, schedule, redo)).collect()
     }
 
     pub fn sources(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Sources {
-        let Some(redos) = self.redos_for(cx, repeat, earlier) else { return Sources::default() };
+        let redos = self.redos_for(cx, repeat, earlier);
+        redos.map(|redos| self.sources_with(cx, repeat, redos)).unwrap_or_default()
+    }
+
+    pub(super) fn sources_with(
+        &self,
+        cx: &Context,
+        repeat: &Plan,
+        redos: BTreeSet<PlanId>,
+    ) -> Sources {
         let mut sources = Sources { redos, ..Sources::default() };
         if self.has_revisions() {
             sources.revisions.extend(self.revisions_under(repeat.inputs_outline().prefixes()));

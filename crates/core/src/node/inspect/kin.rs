@@ -20,7 +20,8 @@ use crate::io::Refusal;
 use crate::node::context::Stage;
 use crate::node::directory::KinWalk;
 use crate::plan::{
-    Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Revised, Series, Version, Versions,
+    Fork, Health, Outline, Plan, PlanError, PlanKey, Relative, Renewal, Revised, Series, Version,
+    Versions,
 };
 use crate::time::{Millis, SOL};
 
@@ -39,6 +40,9 @@ pub struct Kin {
     gone: gone::Search,
     /// If the snapshot is for a revision.
     taint: Option<Arc<Taint>>,
+    /// If it is for that of a repeat, the redos that it is meant to read, and the tasks that a redo left behind.
+    meant: Option<Renewal>,
+    left_behind: RangeSet<TaskId>,
     witnesses: Vec<NodeId>,
     /// The one that the plan names, unless that is retired.
     home: Option<NodeId>,
@@ -158,7 +162,11 @@ impl Inspector<'_> {
         let witnesses = self.witnesses_of_redo(self.plan(first)?);
         let mut open = [&revisions[..], &[first, plan], also].concat();
         let mut others = Vec::new();
+        let sources = file.and_then(|_| plans.sources_in_time(&self.node.cx, first));
+        let meant = sources.map(|it| plans.meant_inputs(&self.node.cx, first, &it));
         if let Some(file) = file {
+            let redone = meant.iter().flat_map(|it| it.substitutes.values());
+            open.extend(plans.revisions_under(redone.map(String::as_bytes)));
             open.extend(plans.revisions_under(file.inputs_outline().prefixes()));
             open.extend(plans.makers_under(file.outputs_outline().prefixes()));
             others = self.possible_readers(first);
@@ -212,7 +220,18 @@ impl Inspector<'_> {
             Some(state)
         };
         let gone = file.map(|_| gone::Search::new(self, found.iter().copied())).unwrap_or_default();
+        // That spares all other revisions the trace.
+        let has_missed = |&id: &PlanId| {
+            plans.revision(id).is_some_and(|it| !plans.inputs_given_up(it.of).is_empty())
+        };
+        let has_missed = meant.is_some() && revisions.iter().any(has_missed);
         Some(Kin {
+            meant,
+            left_behind: if has_missed {
+                self.taint().left_behind().clone()
+            } else {
+                RangeSet::new()
+            },
             first,
             revisions,
             next_number,
@@ -279,6 +298,7 @@ fn amendments(state: &PlanState) -> RangeMap<u32, (Option<u8>, Option<Millis>)> 
 fn health(
     state: &PlanState,
     gone: &[(TaskId, Health)],
+    left_behind: &RangeSet<TaskId>,
     taint: Option<&Taint>,
 ) -> RangeMap<u32, Health> {
     let mut health = RangeMap::new();
@@ -294,6 +314,13 @@ fn health(
                 health.insert(tasks, Health::Done)
             }
         }
+    }
+    // One that names its input looks the same, so only doing it again ends the mark.
+    for run in left_behind.overlapping(TaskId::range(state.id, state.all())) {
+        let run = run.start.index..run.end.index;
+        let stages =
+            state.stages(run).filter(|it| it.1 != Stage::Unknown && it.1 != Stage::Cancelled);
+        health.extend(stages.map(|(tasks, _)| (tasks, Health::Broken)));
     }
     for &(task, its) in gone.iter().filter(|it| it.0.plan == state.id) {
         if state.stages(task.alone()).any(|(_, stage)| stage == Stage::Accepted) {
@@ -388,7 +415,7 @@ impl Kin {
             plan: plan.clone(),
             homes: state.homes.iter().copied().filter(|&it| self.fleet.contains(it)).collect(),
             begins: state.header.submitted,
-            health: health(state, &gone, self.taint.as_deref()),
+            health: health(state, &gone, &self.left_behind, self.taint.as_deref()),
             amended: amendments(state),
         };
         let repeat = self.repeat_of(file)?;
@@ -423,6 +450,8 @@ impl Kin {
         self.clock.as_ref().map_err(|doubt| refusal(&doubt.to_string()))?;
         let mut def = repeat.into_def();
         def.keys.insert(PlanKey::Start(state.header.submitted));
+        // Its file does not name the redos that it reads.
+        def.keys.extend(self.meant.clone().map(PlanKey::Renewal));
         Plan::new(def, &self.fleet).map(Some)
     }
 }

@@ -149,7 +149,7 @@ impl Taint {
 impl<'a> Inspector<'a> {
     /// What would have to be traced for `taint` to be up to date, if anything.
     pub fn outdates(&self, taint: &Arc<Taint>) -> Option<Untraced> {
-        self.untraced(taint, self.new_plans(taint.outdating()))
+        self.untraced(taint, self.new_plans(taint.outdating(), taint.checked.load(Relaxed)))
     }
 
     fn untraced(&self, taint: &Arc<Taint>, new_plans: Option<NewPlans>) -> Option<Untraced> {
@@ -222,7 +222,7 @@ impl<'a> Inspector<'a> {
     pub fn taint(&self) -> &Arc<Taint> {
         self.marks().outdating.get_or_init(|| {
             let none = Arc::default();
-            self.new_plans(&none).map_or_else(Arc::default, |new| Arc::new(new.trace(&none)))
+            self.new_plans(&none, 0).map_or_else(Arc::default, |new| Arc::new(new.trace(&none)))
         });
         self.marks()
     }

@@ -24,7 +24,7 @@ pub struct Renewal {
 
 impl Renewal {
     /// With the plain names of the substitutes, as a file would have them.
-    pub(in crate::plan) fn untagged(&self) -> Self {
+    pub fn untagged(&self) -> Self {
         let mut substitutes = self.substitutes.clone();
         for name in substitutes.values_mut() {
             let plain = self.tags.iter().find_map(|tag| name.strip_suffix(tag));
@@ -32,6 +32,11 @@ impl Renewal {
         }
         substitutes.retain(|written, name| written != name);
         Self { substitutes, ..Self::default() }
+    }
+
+    /// What it has for an input as that is written.
+    pub fn read_for<'a>(&'a self, written: &'a str) -> &'a str {
+        self.substitutes.get(written).map_or(written, |it| it)
     }
 }
 
@@ -66,6 +71,11 @@ impl PlanDef {
         })
     }
 
+    /// The redos that it reads, [untagged](Renewal::untagged).
+    pub fn redos_read(&self) -> Renewal {
+        self.renewal().map(Renewal::untagged).unwrap_or_default()
+    }
+
     pub fn round(&self) -> u32 {
         self.renewal().map_or(0, |it| it.round)
     }
@@ -83,28 +93,6 @@ impl Plan {
         def.keys.retain(|key| !matches!(key, PlanKey::Renewal(_)));
         def.keys.insert(PlanKey::Renewal(renewal));
         Self::new(def, fleet)
-    }
-
-    /// The plain names that this repeat reads, and for which that other round of it has others.
-    pub fn inputs_dropped_by(&self, later: &Self) -> BTreeSet<String> {
-        let [own, new] = [self, later]
-            .map(|it| it.def.renewal().map(Renewal::untagged).unwrap_or_default().substitutes);
-        let changed = own.keys().chain(new.keys()).filter(|it| own.get(*it) != new.get(*it));
-        changed.map(|written| own.get(written).unwrap_or(written).clone()).collect()
-    }
-
-    /// The tasks of this revision's file that read the plain name or its latest version, but for those
-    /// whose planner [asked for just that](PlanKey::Named).
-    pub fn corrected_readers(&self, plain: &str) -> Vec<u32> {
-        let Some(revision) = self.def.revision() else { return Vec::new() };
-        let mut readers = Vec::new();
-        for tag in revision.input_tags.iter().map(String::as_str).chain([""]) {
-            self.consumers(&[plain, tag].concat(), |tasks, position| {
-                let own = tasks.filter(|&task| task < revision.own);
-                readers.extend(own.filter(|&task| self.is_named(task, position) != Some(true)));
-            });
-        }
-        readers
     }
 
     /// Whether its file names this as an input, and it does not make that itself.

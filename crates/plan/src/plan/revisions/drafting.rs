@@ -35,8 +35,6 @@ pub struct Revised {
 
 struct Drafting<'p> {
     file: &'p Plan,
-    /// The same without the substitutes of the repeat that it corrects, if that has any.
-    unrenewed: Option<&'p Plan>,
     fleet: &'p Fleet,
     /// In mission time.
     now: Millis,
@@ -100,12 +98,8 @@ impl Plan {
         let added = versions.names_added(first, original);
         let former =
             || (0..original.task_count()).map(|it| original.name(it)).chain(added.iter().cloned());
-        // A repeat's file does not name the redos that it reads.
-        let renewal = self.def.repeat().and(versions.plan(first)).and_then(|it| it.def.renewal());
-        let renewed = renewal.map(|it| self.renewed(it.untagged(), fleet)).transpose()?;
         let mut drafting = Drafting {
-            file: renewed.as_ref().unwrap_or(self),
-            unrenewed: renewed.is_some().then_some(self),
+            file: self,
             fleet,
             now,
             relatives: relatives.iter().map(|it| (it.id, it)).collect(),
@@ -346,12 +340,12 @@ impl<'p> Drafting<'p> {
     /// The inputs that have one of these tags in the file itself, or that it names though they are substitutes.
     fn named_among(&self, tags: &BTreeSet<String>) -> Option<PlanKey> {
         let mut named = Vec::new();
-        let may_have_any = !tags.is_empty() || self.unrenewed.is_some();
+        let may_have_any = !tags.is_empty() || self.file.def.renewal().is_some();
         for (index, &task) in (0..).zip(&self.own).take_while(|_| may_have_any) {
             for (position, input) in (0..).zip(self.file.inputs(task)) {
                 // One that gets a tag must go on following revisions.
                 let names_substitute = self.file.written_as(&input).any(|it| it != input)
-                    && self.unrenewed.is_some_and(|it| it.input(task, position) == input)
+                    && self.file.written_input(task, position) == input
                     && self.versions.current(&input).is_ok_and(|it| it == input);
                 if names_substitute
                     || tags.iter().any(|tag| input.ends_with(tag))

@@ -1,7 +1,7 @@
 //! Which inputs follow revisions. A plain name does, and a version that a planner wrote with its tag does not.
 
 use super::{Version, Versions};
-use crate::ids::TaskId;
+use crate::ids::{PlanId, TaskId};
 use crate::plan::{Plan, PlanKey};
 
 impl<'p> Versions<'p> {
@@ -30,6 +30,24 @@ impl<'p> Versions<'p> {
                         readers.push((task, plan));
                     }
                 }
+            });
+        }
+        readers
+    }
+
+    /// The tasks of a revision that read a version of the plain name because that round of a repeat did.
+    /// They correct its tasks, or are copies of those or of their corrections.
+    pub fn readers_after(&self, round: PlanId, plain: &str, id: PlanId) -> Vec<TaskId> {
+        let (mut readers, Some(plan)) = (Vec::new(), self.plan(id)) else { return Vec::new() };
+        for tag in plan.tags().iter().map(String::as_str).chain([""]) {
+            let input = [plain, tag].concat();
+            plan.consumers(&input, |tasks, position| {
+                readers.extend(tasks.map(|index| TaskId { plan: id, index }).filter(|&task| {
+                    let written = self.written(&Version::of(task, plan));
+                    let is_named = written.plan.def.revision().is_some()
+                        && written.plan.is_named(written.task.index, position) == Some(true);
+                    written.written_for() == Some(round) && !is_named
+                }));
             });
         }
         readers

@@ -1,8 +1,9 @@
 //! Which tasks revisions have replaced, and which are built on those. A revision takes along only the
 //! readers that its node knew of, that follow the name, and that were neither cancelled nor withdrawn.
-//! Nor does the correction of a repeat follow when that is made again to read a redo.
+//! Nor does a revision's copy of a repeat's task follow when the repeat is made again to read a redo.
 //!
-//! That depends on the plans alone, and on which are outvoted. So when that changes, only they and those downstream are traced again.
+//! That depends on the plans, on which are outvoted, and on how such redos stand. So when that changes,
+//! only they and those downstream are traced again.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,8 @@ use rangemap::{RangeMap, RangeSet};
 
 use super::alone;
 use crate::ids::{PlanId, TaskId};
-use crate::node::directory::KinWalk;
+use crate::ledger::{BatchId, Shard, ShardKey};
+use crate::node::directory::{KinWalk, Sources};
 use crate::node::inspect::Inspector;
 use crate::plan::{Outdated, Outline, Plan, Prefixes, Series, Versions};
 
@@ -25,6 +27,10 @@ pub(super) struct Outdating {
     /// Revisions that were made apart have given their names several versions.
     pub forked: RangeSet<TaskId>,
     pub outdated: RangeMap<TaskId, Outdated>,
+    /// Those of them that read what their repeat has given up.
+    pub left_behind: RangeSet<TaskId>,
+    /// The rounds of repeats that have been revised and have given up inputs, with what was known of the redos.
+    watched: BTreeMap<PlanId, Sources>,
     /// The filed plans have been [surveyed](super::Survey), or traced.
     pub has_begun: bool,
     /// Those that it covers, and the same by their inputs.
@@ -50,8 +56,10 @@ pub(super) struct NewPlans {
     /// All of these, and those that tell how their inputs stand.
     plans: BTreeMap<PlanId, Arc<Plan>>,
     rivals: BTreeSet<(PlanId, PlanId)>,
-    /// Touched revisions of repeats, each with an input that its repeat has since given up, and the maker of that.
+    /// The rounds that touched revisions go back to, each with an input that its repeat is no longer
+    /// meant to read, and the maker of that.
     dropped_inputs: Vec<(PlanId, String, TaskId)>,
+    watched: BTreeMap<PlanId, Sources>,
     outvoted: BTreeSet<PlanId>,
     turns: usize,
 }
@@ -113,10 +121,16 @@ fn all_of(plan: PlanId) -> Range<TaskId> {
 }
 
 impl Inspector<'_> {
-    pub(super) fn new_plans(&self, known: &Outdating) -> Option<NewPlans> {
+    /// It is `known` to hold for that version of the ledger.
+    pub(super) fn new_plans(&self, known: &Outdating, version: u64) -> Option<NewPlans> {
         let plans = &self.node.plans;
         let turns = plans.turns_of_rivalry();
-        if !plans.has_revisions() || plans.len() <= known.plans.len() && turns == known.turns {
+        if !plans.has_revisions() {
+            return None;
+        }
+        let has_new = plans.len() > known.plans.len() || turns != known.turns;
+        let unsettled = self.unsettled_repeats(known, (!has_new).then_some(version));
+        if !has_new && unsettled.is_empty() {
             return None;
         }
         let ids = plans.in_memory().map(|(id, _)| id).chain(plans.filed.ids());
@@ -125,13 +139,27 @@ impl Inspector<'_> {
         let (touched, around) = if known.plans.is_empty() {
             (new.clone(), Vec::new())
         } else {
-            self.reach(&(&new | &(&outvoted ^ &known.outvoted)), known)
+            self.reach(&(&(&new | &unsettled) | &(&outvoted ^ &known.outvoted)), known)
         };
+        let (mut dropped_inputs, mut watched) = (Vec::new(), BTreeMap::new());
+        for round in BTreeSet::from_iter(touched.iter().flat_map(|&id| plans.revised_by(id))) {
+            let (cx, given_up) = (&self.node.cx, plans.inputs_given_up(round));
+            let Some(sources) = given_up.first().and_then(|_| plans.sources_in_time(cx, round))
+            else {
+                continue;
+            };
+            let meant = plans.meant_inputs(cx, round, &sources);
+            for (_, name) in given_up.into_iter().filter(|it| meant.read_for(&it.0) != it.1) {
+                dropped_inputs.extend(plans.producer_of(&name).map(|maker| (round, name, maker)));
+            }
+            watched.insert(round, sources);
+        }
         let needed = new.iter().chain(&touched).chain(&around);
         Some(NewPlans {
             plans: needed.filter_map(|&id| Some((id, self.plan(id)?.clone()))).collect(),
             rivals: self.rivals_of(touched.iter().chain(&around).copied()),
-            dropped_inputs: touched.iter().flat_map(|&id| self.dropped_inputs(id)).collect(),
+            dropped_inputs,
+            watched,
             new,
             touched,
             outvoted,
@@ -139,14 +167,23 @@ impl Inspector<'_> {
         })
     }
 
-    fn dropped_inputs(&self, id: PlanId) -> impl Iterator<Item = (PlanId, String, TaskId)> {
-        let plans = &self.node.plans;
-        let rounds = self.plan(id).and_then(|it| it.def().revision()).and_then(|it| {
-            let (old, new) = (self.plan(it.of)?, self.plan(plans.outvoted_by(it.of)?)?);
-            (old.def().round() < new.def().round()).then_some((old, new))
-        });
-        let names = rounds.into_iter().flat_map(|(old, new)| old.inputs_dropped_by(new));
-        names.filter_map(move |name| plans.producer_of(&name).map(|maker| (id, name, maker)))
+    /// The watched rounds whose redos stand otherwise now. With a version, only the ledger has changed since that.
+    fn unsettled_repeats(&self, known: &Outdating, version: Option<u64>) -> BTreeSet<PlanId> {
+        let (cx, plans) = (&self.node.cx, &self.node.plans);
+        let bears_on_any = |key, _: &Shard| match key {
+            ShardKey::Tasks(BatchId { plan, .. }) | ShardKey::Deeds(plan) => {
+                known.watched.values().any(|it| it.depend_on(plan))
+            }
+            _ => false,
+        };
+        if known.watched.is_empty()
+            || version.is_some_and(|it| cx.ledger.changed_in_memory(it, bears_on_any).is_empty())
+        {
+            return BTreeSet::new();
+        }
+        let differs =
+            |it: &(&PlanId, &Sources)| plans.sources_in_time(cx, *it.0).as_ref() != Some(it.1);
+        known.watched.iter().filter(differs).map(|it| *it.0).collect()
     }
 
     /// The plans that the new ones touch, and those around them that have to be looked at too.
@@ -165,6 +202,7 @@ impl Inspector<'_> {
         let has_news = |&id: &PlanId| {
             let plan = self.plan(id);
             matters(&id)
+                || known.watched.contains_key(&id)
                 || plan.is_some_and(|it| it.def().round() > 0)
                     && !KinWalk::default().revisions_beside(plans, id).is_empty()
                 || plan
@@ -202,6 +240,8 @@ impl NewPlans {
         let mut traced = Outdating { has_begun: true, ..earlier.clone() };
         traced.plans.extend(&self.new);
         (traced.outvoted, traced.turns) = (self.outvoted.clone(), self.turns);
+        traced.watched.retain(|id, _| !self.touched.contains(id));
+        traced.watched.extend(self.watched.clone());
         for (&id, plan) in self.plans.iter().filter(|it| self.new.contains(it.0)) {
             traced.cover(id, plan);
         }
@@ -254,21 +294,30 @@ impl NewPlans {
     fn spread<'p>(
         &'p self,
         kin: &mut Kinship<'p>,
-        Outdating { replaced, outdated, .. }: &mut Outdating,
+        Outdating { replaced, outdated, left_behind, .. }: &mut Outdating,
     ) {
         let (mut readers, mut editions) = (Prefixes::default(), Prefixes::default());
         for (id, plan) in self.touched() {
             outdated.remove(all_of(id));
+            left_behind.remove(all_of(id));
             readers.insert(plan.inputs_outline(), id);
             if plan.def().edition().is_some() {
                 editions.insert(plan.outputs_outline(), id);
             }
         }
-        for (id, name, input) in &self.dropped_inputs {
-            let readers = self.plans[id].corrected_readers(name).into_iter();
-            let readers = readers.map(|index| TaskId { plan: *id, index });
-            for reader in readers.filter(|it| !replaced.contains(it)) {
-                outdated.insert(alone(reader), Outdated { input: *input, reader, is_named: false });
+        for &(round, ref name, input) in &self.dropped_inputs {
+            // A tag only lengthens the name.
+            for id in BTreeSet::from_iter(readers.around(name.as_bytes())) {
+                let plan = &self.plans[&id];
+                let Some(versions) = plan.def().revision().map(|_| kin.versions(plan)) else {
+                    continue;
+                };
+                let input = versions.latest(name).ok().flatten().map_or(input, |it| it.task);
+                let readers = versions.readers_after(round, name, id).into_iter();
+                for reader in readers.filter(|it| !replaced.contains(it)) {
+                    outdated.insert(alone(reader), Outdated { input, reader, is_named: false });
+                    left_behind.insert(alone(reader));
+                }
             }
         }
         // Each run has its cause, unless it is replaced itself. Those that only a named version

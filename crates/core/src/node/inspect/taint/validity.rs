@@ -82,6 +82,11 @@ impl Taint {
         plans
     }
 
+    /// The revisions' tasks that read what their repeats have given up.
+    pub(in crate::node::inspect) fn left_behind(&self) -> &RangeSet<TaskId> {
+        &self.outdating().left_behind
+    }
+
     /// The tasks that a withdrawal names, with their editions and copies.
     pub(in crate::node::inspect) fn named(&self) -> &RangeSet<TaskId> {
         &self.named

@@ -1,5 +1,7 @@
 //! Which of an input's revisions and redos the coming repeats read, and which a release leaves for them.
 
+mod missed;
+
 use corvid_core::ids::NodeId;
 use corvid_core::io::Sealing;
 use corvid_core::ledger::Shard;
