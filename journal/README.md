@@ -159,6 +159,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Votes name runs, not hashes](decisions/votes-name-runs.md)
 - [What a check cannot see](decisions/what-a-check-cannot-see.md)
 - [What a large item costs the processor](decisions/what-a-large-item-costs.md)
+- [What a repeat is meant to read](decisions/what-a-repeat-is-meant-to-read.md)
 - [What a run costs](decisions/what-a-run-costs.md)
 - [What a second run cannot catch, and what one run cannot see](decisions/what-a-second-run-cannot-catch.md)
 - [What a short team sends](decisions/what-a-short-team-sends.md)
@@ -338,6 +339,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
 - [A corrected repeat does not follow a redo of its input (partly fixed)](bugs/revised-repeat-misses-redo.md)
+- [A corrected repeat that had begun missed a redo, unmarked](bugs/begun-correction-misses-redo.md)
+- [A correction of 0.7.0 that names a redo stayed outdated for good](bugs/upgraded-named-redo-stays-outdated.md)
 - [A correction of a repeat was lost when that was made again several times](bugs/remade-repeat-loses-correction.md)
 - [A covered store that did not fit beside the keys stayed hidden](bugs/small-root-leaves-store-covered.md)
 - [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
@@ -437,7 +440,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A list in an input hid unread data](bugs/wait-misses-unread-behind-list.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
-- [A lone home waited again after one short contact](bugs/lone-home-waits-after-one-contact.md)
+- [A lone home waited again after one short contact (partly open)](bugs/lone-home-waits-after-one-contact.md)
 - [A lone home waited for holders that could not know of its plan](bugs/cut-off-home-waits-for-absent-holders.md)
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
@@ -581,6 +584,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision made a follower overwrite a planner's edit](bugs/revision-makes-follow-overwrite-edits.md)
 - [A revision missed a reader that was submitted long before its input](bugs/revision-misses-old-reader.md)
 - [A revision moved the edition of another plan](bugs/revision-moves-followers-edition.md)
+- [A revision of another input cleared a correction's mark](bugs/upstream-revision-clears-outdated-mark.md)
 - [A revision of another plan ran a cancelled task](bugs/revision-revives-cancelled-skipped-task.md)
 - [A revision of another plan ran a dropped task again](bugs/upstream-revision-revives-dropped.md)
 - [A revision of another plan settled a fork against its correction](bugs/upstream-revision-drops-correction.md)
@@ -706,6 +710,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A wiped rover waits for its own frames](bugs/wiped-rover-waits-for-own-frames.md)
 - [A wiped rover's names held up tokens on other links](bugs/wiped-rovers-names-block-tokens.md)
 - [A withdrawal by node missed a revision between the first and the last](bugs/ran-on-misses-earlier-revision.md)
+- [A withdrawn redo left a right correction outdated](bugs/withdrawn-redo-outdates-correction.md)
 - [A word such as `/root/d` or `/dev/stderr` barred a kind on an ordinary user's node](bugs/pattern-word-bars-kind.md)
 - [A word that named a path in `/tmp` made that path read-only](bugs/tmp-word-empties-result.md)
 - [A write to a large input could fail unseen](bugs/full-disk-cuts-write-to-input.md)
