@@ -17,7 +17,7 @@ They are without the bulk, as from `bench/urgent_maps.py --no-bulk`. Seeds 5101 
 
 ## What it gained
 
-These figures are from before [some of it was undone](#what-was-undone).
+These figures are from before [three of the five were undone](#what-was-undone). What remains has 97.8% on time.
 
 | Maps on time | 5a9f84ea | With all five |
 | --- | --: | --: |
@@ -104,6 +104,9 @@ A tester that is a model found ordinary cases in which these did much worse than
 | [Uneven seats](the-slowest-urgent-maps-uneven-seats.patch) | 1 map on two seeds, and [a known issue](../bugs/known-absent-rover-costs-team-votes.md) in part | [Three of five rovers accepted nothing beside their landers](../bugs/convoy-seats-stall-the-majority.md) |
 | [Opening ahead](the-slowest-urgent-maps-opening-ahead.patch) | 7 maps on four seeds | [A whole team could not accept the first plan that named it](../bugs/idle-team-panel-drifts-to-landers.md) |
 
+Without these three, 6b00149e has 2,889 of 2,954 maps on time on seeds 7101 to 7112, or **97.8%**. The worst, 7111, has 91.6%, and 52 maps are late for votes.
+That is 23 fewer on time than with all five, and 61 more than 5a9f84ea. It is more than their gains by themselves suggested, but the market has changed in between too, and the causes were not told apart.
+
 ## What lost
 
 [The patch](the-slowest-urgent-maps.patch), for 5a9f84ea, has these behind switches. Both were run only together with other changes, on eight seeds, and no map could be credited to either.
@@ -115,7 +118,7 @@ A tester that is a model found ordinary cases in which these did much worse than
 
 ## What stands in the way
 
-Of the 42 late maps on the new seeds, 29 waited for votes, and 13 for scheduling or links.
+Of the 42 maps that were late on the new seeds with all five, 29 waited for votes, and 13 for scheduling or links.
 
 - **Three rovers that never meet a fourth elector.** That is most likely 16 of the 29, all in one team of seed 7111, which accepted nothing. Take groups A, B, C and C, D, E that each may begin. The first accepts a result, C loses its disk, and the second
   sees just what it would see on the first day. So only some threes may begin, and the table shows that choosing any costs more than it gains.
