@@ -1,4 +1,4 @@
-# A correction of 0.7.0 that names a redo stayed outdated for good
+# A correction of 0.7.0 that names a redo stayed outdated for good (partly fixed)
 
 **Found by** a tester that is a model, on real nodes. After an upgrade and a second redo, `--latest` refused the result, and the advised revision changed nothing. It was a regression of d2827e97. [Its report](../../tests/bugs/upgraded-named-redo-stays-outdated/README) has the details.
 
@@ -8,4 +8,4 @@
 
 **Tests.** The script, and `revising_again_ends_the_mark_of_a_correction_that_names_a_redo` in crates/core/tests/nodes/standing/renewals/latest/missed.rs.
 
-**Cost.** The right result is still refused by `--latest` until the planner follows the advice, and is then made once more. The corrected file is not stored, so nothing tells the two cases apart. A read without `--latest` works.
+**Open.** The right result is still refused by `--latest` until the planner follows the advice, and is then made once more. The corrected file is not stored, so nothing tells the two cases apart. A read without `--latest` works.
