@@ -8,4 +8,4 @@
 
 **Tests.** The script, and `revising_again_ends_the_mark_of_a_correction_that_names_a_redo` in crates/core/tests/nodes/standing/renewals/latest/missed.rs.
 
-**Open.** The right result is still refused by `--latest` until the planner follows the advice, and is then made once more. The corrected file is not stored, so nothing tells the two cases apart. A read without `--latest` works.
+**Open.** The right result is still refused by `--latest` until the planner follows the advice, and is then made once more (`known_issue_a_correction_that_names_a_revised_redo_is_not_marked`). The corrected file is not stored, so nothing tells the two cases apart. A read without `--latest` works.

@@ -162,13 +162,24 @@ fn a_repeat_that_has_begun_is_marked_unless_it_ran_before_the_redo() {
 }
 
 /// The correction does not record that it names the redo, as that has a revision. Nor did release 0.7.0.
-#[test]
-fn revising_again_ends_the_mark_of_a_correction_that_names_a_redo() {
+fn naming_a_redo() -> Maps {
     let mut maps = Maps::new();
     maps.story.redo("table", "fix");
     maps.story.correct(&["pose"]);
     maps.revise("map/2/1", maps.file("fix/table", "special"));
     maps.story.redo("table", "second");
+    maps
+}
+
+#[test]
+fn revising_again_ends_the_mark_of_a_correction_that_names_a_redo() {
+    let mut maps = naming_a_redo();
     maps.revise("map/2/1", maps.file("fix/table", "special"));
     maps.is(2, "fix/table", false);
+}
+
+#[test]
+#[should_panic(expected = r#"left: ("fix/table", true)"#)]
+fn known_issue_a_correction_that_names_a_revised_redo_is_not_marked() {
+    naming_a_redo().is(2, "fix/table", false);
 }
