@@ -94,7 +94,7 @@ fn a_rover_that_has_been_cut_off_before_keeps_its_tasks() -> Outcome {
 
 #[test]
 fn a_slow_rover_keeps_no_longer_a_queue_than_its_fast_peers() -> Outcome {
-    for count in [60, 300] {
+    for count in [60, 300, 1200] {
         let slow = Script::new().nodes("rover", 1, "storage = '64 GB'\nslots = 1\nspeed = 0.1");
         let keys = NEAR_ROVER_1.replace("60s", "1s");
         let mut world = with_plan(slow.landers(3), "lander-1", count, &keys);
