@@ -18,14 +18,15 @@ and no other node may run it. So every node sees the same, and must accept X in 
 
 [Seed 2046000012](../runs/seeds-of-0.8.0.md#a-sole-host-with-a-stuck-bit) meets it on 0.7.0.
 
-## Two more seeds
+## Three more seeds
 
-Both were traced on 5a9f84ea, and are this bug. In each, the task names one host, whose bit is stuck and whose runs are all unsure. That host was never told of a verdict.
+All were traced on 5a9f84ea, and are this bug. In each, the task names one host, whose bit is stuck and whose runs are unsure. No trace shows a verdict on it, though in the first two only the host was traced.
 
 | Seed | The task's runs | Flagged after | Accepted |
 | --- | --- | --- | --- |
 | 3045130016 | Two that differ, and then two equal wrong ones | The second | The equal ones |
 | 3045130017 | A wrong one, another, and the first again | The second | The equal ones |
+| 2040000056 | Five, of which the second and the last are equal and wrong | The second | The equal ones |
 
 ## Tried: evidence from the host's other work
 
@@ -40,6 +41,6 @@ Five linked nodes first share 3,000 other tasks, or none. Then the host gets 40 
 
 The first rule never applied, and the second refused the sound host as often as the earlier attempt did. So the cards said nothing either way.
 That is probably because another node confirms an unsure run where it can, so that few of the host's results stand alone and are checked. It was not traced.
-Under the second rule, all 27 results of the host that is stuck on all were still wrong, and unflagged. Neither rule was kept.
+Under the second rule, all 27 results of the host that is stuck on all were still wrong, and unflagged. Seed 3045130017 passes only under the second rule, and 3045130016 had shifted. Neither rule was kept.
 
 **What is left to try.** Count it for or against a host when another node's second run equals or outvotes a result that it gave twice. That would help only a host that also has work which others may run.

@@ -38,10 +38,11 @@ A model that wrote none of them read every change to an existing test, script, a
 | docs/promises.md | One limit is narrower, and one promise wider. A vanished holder may lose its work sooner, though not before its lease ends |
 | The model of terms, and the tests of escrow, revisions and the runner | Only additions |
 
-A later reading, up to 0d33be1d, found one more. The reader wrote the last row's change, which therefore has had no second reader.
+A later reading, up to b61a4341, found one more. The reader wrote the last row's change, which therefore has had no second reader.
 
 | change | finding |
 | --- | --- |
 | `a_slow_rover_keeps_no_longer_a_queue_than_its_fast_peers` | Its bound became tighter, but **it lost its largest size. That is restored,** and passes with the tighter bound |
 | Three tests of teams and slow scouts are gone, and a team's known issue is expected to fail again | All came with changes since 5a9f84ea that were undone. The three lie in those changes' patches, and the known issue is as it was |
+| The script revised-repeat-misses-redo | It waits for the revision by name, since `wait --latest` refuses an outdated result. Its reads and verdict are unchanged |
 | `some_seed_has_a_node_found_faulty` | It has [other seeds](seeds-of-0.8.0.md#the-seeds-that-gave-a-verdict), and still needs a verdict in one of three |

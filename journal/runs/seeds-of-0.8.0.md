@@ -82,3 +82,29 @@ Both end as [the known bug](../bugs/seeds-that-still-fail.md#rescued-data-stays-
 
 The seed passes on f4576c6c, which is only a shift. **Seen** on 0.7.0: only rover-2 may run the two tasks, its bit is stuck, and its runs are unsure. Each has runs that differ, is flagged, and then has two equal runs accepted.
 That is [the known bug](../bugs/sole-host-with-a-stuck-bit.md).
+
+## Later seeds
+
+| Build | Seeds | Finished | Failures |
+| --- | --- | --- | --- |
+| fd68ad38 | Ranges from 2045140000, 2345140000, 2535140000, 3002140000 and 3045140000 | None. Four were cut off, and that from 3002140000 had just begun when this was written | None printed |
+| 31fa8eb3 | 30 each from 2040150000 and 3000150000 | All | None |
+
+These came from other runs.
+
+| Seed | What the check says | New since 5a9f84ea | State |
+| --- | --- | --- | --- |
+| 4100000036 | A lander is over its disk | No, a shift showed it | [Fixed](../bugs/pack-that-comes-both-ways-fills-disk.md) |
+| 2345060055, which a test pins | A steady kind varies | No, a shift showed it | [Fixed](../bugs/one-checker-names-a-steady-kind.md) |
+| 3045130016, 3045130017 and 2040000056 | Wrong bytes are accepted | No, all fail there | [Known, and open](../bugs/sole-host-with-a-stuck-bit.md#three-more-seeds) |
+
+## The seeds that gave a verdict
+
+`some_seed_has_a_node_found_faulty` began to fail when the market changed. Two of its three seeds give a verdict on 5a9f84ea, and none on 31fa8eb3. **Seen** on the latter:
+
+- **2040000036.** The lander's bit is stuck, which only another node's check can show. No other node drew one of its results.
+- **2040000038.** The lander spoils a fifth of its runs. It checked two of its own results, and both agreed.
+
+No check of a result of either lander differed, so no evidence was lost. The two fleets made 30 checks in 1,892 runs.
+Other seeds from 2040000000 on with a fault on a fifth of runs or more were then played on both builds, for up to 40 seconds each. Of the 29 that both ended or gave a verdict in, five had one before and four after.
+That shows no fall, though so few could hide a small one. The test now has the three that gave a verdict on both.
