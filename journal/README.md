@@ -340,7 +340,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
 - [A corrected repeat does not follow a redo of its input (partly fixed)](bugs/revised-repeat-misses-redo.md)
 - [A corrected repeat that had begun missed a redo, unmarked](bugs/begun-correction-misses-redo.md)
-- [A correction of 0.7.0 that names a redo stayed outdated for good](bugs/upgraded-named-redo-stays-outdated.md)
+- [A correction of 0.7.0 that names a redo stayed outdated for good (partly fixed)](bugs/upgraded-named-redo-stays-outdated.md)
 - [A correction of a repeat was lost when that was made again several times](bugs/remade-repeat-loses-correction.md)
 - [A covered store that did not fit beside the keys stayed hidden](bugs/small-root-leaves-store-covered.md)
 - [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
