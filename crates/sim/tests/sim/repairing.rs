@@ -1,5 +1,6 @@
 //! Saved data that has lost a copy goes before data that was never saved.
 
+mod passage;
 mod topologies;
 
 use std::error::Error;

@@ -52,22 +52,23 @@ pub struct Neighbours {
     pub is_home: bool,
 }
 
-/// When a neighbour last told of ample room, on the local clock.
+/// When each neighbour last told of ample room, on the local clock.
 #[derive(Default)]
-pub struct WayOnward(Option<Millis>);
+pub struct WayOnward(BTreeMap<NodeId, Millis>);
 
 impl WayOnward {
-    pub fn hear(&mut self, cx: &Context, load: &Load) {
-        if load.room_bytes >= cx.spec().storage_bytes / AMPLE_SHARE {
-            self.0 = Some(cx.now);
+    pub fn hear(&mut self, cx: &Context, from: NodeId, room_bytes: u64) {
+        if room_bytes >= cx.spec().storage_bytes / AMPLE_SHARE {
+            self.0.insert(from, cx.now);
         }
     }
 }
 
 impl Neighbours {
-    /// Whether a pack that only passes is likely to leave again. In a team that is full and cut off, none is.
-    pub fn has_way_onward(&self, cx: &Context) -> bool {
-        self.way_onward.0.is_some_and(|at| cx.now - at < cx.fleet.silence / 2)
+    /// The neighbours that are likely to take a pack that only passes. A team that is full and cut off has none.
+    pub fn ways_onward(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let told = self.way_onward.0.iter();
+        told.filter(|&(_, at)| cx.now - at < cx.fleet.silence / 2).map(|(&node, _)| node)
     }
 
     /// How long these bytes are left to another peer before `peer` is turned to.

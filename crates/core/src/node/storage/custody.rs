@@ -31,7 +31,7 @@ pub struct Custody {
     pub outbound: BTreeSet<PackId>,
     /// Packs that hold an input of many open tasks.
     pub popular: BTreeSet<PackId>,
-    /// Packs that were never saved, and for which this node has taken no token.
+    /// Packs that [cross](Self::is_crossed_by) this node, and for which this node has taken no token.
     pub passing: BTreeSet<PackId>,
     /// Those of them that two other nodes have come to keep since the last poll.
     passed: Vec<PackId>,
@@ -68,6 +68,12 @@ impl Custody {
         let (first, second) = (roles.next(), roles.next());
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
             && (self.stations < 2 || !cell.keepers().any(|keeper| fleet.is_relay(keeper)))
+    }
+
+    /// Whether a pack that lacks a keeper may be here without a token. If it was saved, it must have
+    /// come for that. Any other copy of it is the quickest repair.
+    fn is_crossed_by(&self, pack: PackId, cell: &PackCell) -> bool {
+        !cell.was_saved() || !cell.saved() && self.passing.contains(&pack)
     }
 
     pub fn highest_role(&self) -> Role {
@@ -201,7 +207,7 @@ impl StorageMut<'_> {
 
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
         custody.thirds.note(self.cx, pack, Some(&cell), releases.reclaimable.contains(pack));
-        if !cell.was_saved() && !cell.kept_by(me) {
+        if custody.is_crossed_by(pack, &cell) && !cell.kept_by(me) {
             custody.passing.insert(pack);
         } else if custody.passing.remove(&pack) && !manifest.label.is_results() {
             custody.passed.push(pack);
@@ -261,10 +267,14 @@ impl StorageMut<'_> {
         self.evict_unused(0, packs);
     }
 
-    /// Whether this is a rover, and the pack has only ever had one keeper, which is another node.
+    /// Whether this is a rover, and the pack has only one keeper, which is another node.
+    /// A repair would block the passage for good if the only neighbour with room were that keeper.
     pub(super) fn may_pass(&self, pack: PackId) -> bool {
         let is_there = |node| node != self.cx.me && !self.cx.is_retired(node);
-        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.was_saved());
+        let leads_on = |cell: &PackCell| {
+            !cell.was_saved() || self.neighbours.ways_onward(self.cx).any(|it| !cell.kept_by(it))
+        };
+        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.saved() && leads_on(cell));
         self.cx.spec().role == Role::Rover && cell.is_some_and(|it| it.keepers().any(is_there))
     }
 
@@ -295,6 +305,7 @@ impl StorageMut<'_> {
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
         let is_passing = !manifest.label.is_results()
             && self.may_pass(manifest.id)
+            && self.storage.custody.is_crossed_by(manifest.id, &cell)
             && self.wanted_names(manifest).next().is_none()
             // A start has yet to count what else is on its disk.
             && !(self.cx.has_recovered() && self.has_room_to_keep(manifest.id));

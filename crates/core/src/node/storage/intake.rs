@@ -339,9 +339,14 @@ impl StorageMut<'_> {
         if self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.is_abandoned) {
             return self.drop_partial(pack);
         }
-        let Some(Incoming { from, custody, next, .. }) = self.storage.incoming.remove(pack) else {
+        let Some(Incoming { from, custody, next, is_passing, .. }) =
+            self.storage.incoming.remove(pack)
+        else {
             return;
         };
+        if is_passing {
+            self.storage.custody.passing.insert(pack);
+        }
         self.cx.write(Write::Delete(RecordKey::Partial(pack)));
         self.cx.write(Write::Put(Record::Pack(manifest.clone())));
         if let Some(peer) = from {

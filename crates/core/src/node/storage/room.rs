@@ -9,7 +9,7 @@ use crate::ids::{NodeId, PackId, PlanId};
 use crate::ledger::BatchId;
 use crate::ledger::copies::PackCell;
 use crate::node::context::Context;
-use crate::policy::UNSHARED_SHARE;
+use crate::policy::{Load, UNSHARED_SHARE};
 
 /// An instrument works in bursts, so a cut of 30 hours can span two days' data.
 const DAYS_KEPT_FREE: u64 = 2;
@@ -64,7 +64,7 @@ pub enum Tenant {
     Cache,
     /// A guest that is short of a copy, or drains from a node that needs the room.
     Repair,
-    /// Raw data that was never saved, and only crosses this rover, which has no room to keep it. It takes
+    /// Raw data that has one keeper, and only crosses this rover, which has no room to keep it. It takes
     /// no token here, so it can go once the next node has it. There is one such pack at a time.
     Passing,
     /// A put here of what two other nodes are known to keep.
@@ -267,6 +267,15 @@ impl Storage {
             && self.custody.highest_role() == Role::Archive
             && cx.spec().role != Role::Archive;
         if is_kept { cx.fleet.node(node).storage_bytes / ARCHIVES_SHARE } else { 0 }
+    }
+
+    /// The room in which a peer would keep a pack that passes here. What a rover offers for repairs
+    /// may be only a passage.
+    pub fn room_onward(&self, cx: &Context, peer: NodeId, load: &Load) -> u64 {
+        let for_repairs =
+            if cx.fleet.role(peer) > Role::Rover { load.repair_room_bytes } else { 0 };
+        let open = for_repairs.saturating_sub(self.closed_to_repairs(cx, peer));
+        load.room_bytes.saturating_add(open)
     }
 
     /// A quick answer for the usual lander, which is far from full.

@@ -31,7 +31,7 @@ impl Summary<'_> {
         let held = self.storage.room_held_for_repairs(self.cx, self.neighbours);
         let room_bytes = self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(held);
         let least = self.storage.least_room(self.cx);
-        let passing_bytes = match self.neighbours.has_way_onward(self.cx) {
+        let passing_bytes = match self.neighbours.ways_onward(self.cx).next().is_some() {
             true => self.storage.room_for(self.cx, Tenant::Passing),
             false => 0,
         };

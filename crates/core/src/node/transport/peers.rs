@@ -166,7 +166,8 @@ impl TransportMut<'_> {
         let Some(peer) = self.neighbours.peers.get_mut(&from) else { return };
         self.neighbours.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
-        self.neighbours.way_onward.hear(self.cx, &load);
+        let room = self.storage.room_onward(self.cx, from, &load);
+        self.neighbours.way_onward.hear(self.cx, from, room);
         peer.send_queue.hear_load(peer.load.insert(load.bounded()), self.cx.now);
         peer.running.clear();
     }

@@ -151,7 +151,8 @@ impl TransportMut<'_> {
         if let Some(Peer { load: Some(load), send_queue, .. }) = self.neighbours.passes.get_mut(&of)
         {
             send_queue.hear_load(load, self.cx.now);
-            self.neighbours.way_onward.hear(self.cx, load);
+            let room = self.storage.room_onward(self.cx, of, load);
+            self.neighbours.way_onward.hear(self.cx, of, room);
         }
     }
 
