@@ -22,6 +22,13 @@ impl Lag {
         if time < self.open { 0.0 } else { self.usual.unwrap_or(0.0) }
     }
 
+    /// How much of the time that a slow run has `lost` counts as a wait, if the work at hand `ends` at
+    /// this time from now. It makes a plan end sooner only if the way home is open for that long. Elsewhere
+    /// it costs tasks on time (journal/decisions/stragglers.md).
+    pub fn felt(self, lost: f64, ends: f64) -> f64 {
+        if ends <= self.open { lost } else { 0.0 }
+    }
+
     /// By how many e-folds a result comes later if its run waits so long for a slot. Each moment of that
     /// wait counts against the whole time that a result would take which started then.
     pub fn e_folds(self, wait: f64, runtime: f64) -> f64 {
@@ -33,6 +40,12 @@ impl Lag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_run_is_a_wait_only_if_the_way_is_open_until_the_work_ends() {
+        let felt = |open| Lag { open, usual: Some(3600.0) }.felt(9.0, 600.0);
+        assert_eq!([0.0, 599.0, 600.0, f64::MAX].map(felt), [0.0, 0.0, 9.0, 9.0]);
+    }
 
     #[test]
     fn a_wait_costs_more_the_longer_the_way_is_open_and_never_jumps() {
