@@ -564,6 +564,26 @@ fn one_checker_names_a_kind_only_if_its_wavering_follows_the_data_beyond_doubt()
 }
 
 #[test]
+fn a_check_that_awaits_its_second_run_does_not_take_back_that_a_kind_varies() {
+    use checks::Outcome::{Agreed, Unclear, Wavered};
+    let world = script().start();
+    let varies = |outcomes: &[checks::Outcome]| {
+        let mut ledger = Ledger::default();
+        for (&node, &outcome) in NODES.iter().zip(outcomes) {
+            let mut value = Card::default();
+            value.sheet("work".into(), 0).count((node, 0), outcome, 0);
+            let latest = Shared::new(Latest { revision: 1, value });
+            ledger.add(ShardKey::Checks(node), Shard::Checks(latest));
+        }
+        Evidence::new(&ledger, &world.scenario().fleet, 0).variations().next().is_some()
+    };
+    assert!(varies(&[Wavered, Wavered]));
+    assert!(varies(&[Wavered, Wavered, Unclear, Unclear, Unclear]));
+    assert!(!varies(&[Wavered, Wavered, Agreed(None), Agreed(None)]));
+    assert!(!varies(&[Wavered, Unclear, Unclear, Unclear]));
+}
+
+#[test]
 fn a_node_that_wavers_does_not_clear_what_its_stuck_bit_spoilt() {
     let mut world = with_fault(spoils(0.2), 2000, ONE_OUTPUT);
     world.inject(BAD, FaultKind::StuckBit { share: 0.2, lasting: 9 * SOL });

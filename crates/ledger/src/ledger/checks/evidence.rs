@@ -246,7 +246,8 @@ impl<'a> Evidence<'a> {
         for Pair { checker, maker, tally, .. } in self.sound_pairs(kind) {
             let (nodes, differing, count) =
                 classes.entry(self.cards[&checker].processor).or_default();
-            nodes.insert(checker);
+            // Unclear checks, such as one that awaits its second run, speak for neither side.
+            nodes.extend((tally.count() > tally.unclear.into()).then_some(checker));
             if tally.wavered > 0 {
                 differing.push([checker; 2]);
                 *count += u32::from(tally.wavered);
