@@ -24,6 +24,8 @@ pub struct Totals {
     pub passing: u64,
     /// The part of them that is results which will not make way once they are here.
     pub staying_results: u64,
+    /// The part that is not cache, and will make way all the same.
+    pub yielding: u64,
 }
 
 impl Totals {
@@ -34,6 +36,7 @@ impl Totals {
             self.fetching = by(self.fetching, it.bytes);
             self.caching = by(self.caching, if it.is_cache { it.bytes } else { 0 });
             self.passing = by(self.passing, it.is_passing.into());
+            self.yielding = by(self.yielding, if it.stays || it.is_cache { 0 } else { it.bytes });
             let is_counted = it.stays && it.manifest.label.is_results();
             self.staying_results = by(self.staying_results, if is_counted { it.bytes } else { 0 });
         }

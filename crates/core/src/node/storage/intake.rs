@@ -169,11 +169,10 @@ impl StorageMut<'_> {
         let (stays, is_results) =
             (custody || !self.could_make_way(pack), manifest.label.is_results());
         let to_keep = self.storage.room_to_keep(self.cx, tenant, is_results);
+        // What this node asks for is its second copy if it has no other, and so takes a guest's room.
+        let cannot_stay = tenant == Tenant::Asked && stays && bytes > to_keep;
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
-            // What this node asks for is its second copy if it has no other, and so takes a guest's room.
-            _ if tenant == Tenant::Asked && stays && bytes > to_keep => {
-                self.note_shortage(bytes, tenant, Err(to_keep))
-            }
+            _ if cannot_stay => self.note_shortage(bytes, tenant, Err(to_keep)),
             true => self.make_room_to_announce(bytes, tenant),
             false if self.would_crowd_repairs(pack, bytes, tenant) => Err(0),
             false if may_promise && self.fit_over_released(bytes, tenant) => Ok(()),
@@ -190,12 +189,14 @@ impl StorageMut<'_> {
                     .signal(Signal::TurnedAway(name, TooLarge { pack, bytes, offered_by: peer }));
             }
             // The room that this node tells of will not change, so only a pack that is put off comes again soon.
-            let is_soon = tenant == Tenant::Asked && self.fits_soon(bytes);
+            let is_soon = tenant == Tenant::Asked && !cannot_stay && self.fits_soon(bytes);
             if is_soon {
                 // Asked for all at once, such inputs would only drive each other out.
                 self.cx.signal(Signal::Displaced(manifest));
             }
-            return Some(if is_soon { Outcome::NotNow } else { Outcome::NoRoom });
+            // Nor does it change when the pack is saved elsewhere, or when copies here lose their tokens.
+            let fits_if_saved = cannot_stay && bytes <= self.storage.room_for_fetches(self.cx);
+            return Some(if is_soon || fits_if_saved { Outcome::NotNow } else { Outcome::NoRoom });
         }
         if partial.is_none() {
             if stays && is_results {

@@ -169,7 +169,8 @@ impl Storage {
     }
 
     fn room_beside_reserve(&self, cx: &Context, tenant: Tenant) -> u64 {
-        self.capacity_for(cx, tenant).saturating_sub(self.stuck_bytes(tenant) + self.reserve(cx))
+        let stuck = self.stuck_bytes(tenant).saturating_sub(self.incoming.totals().yielding);
+        self.capacity_for(cx, tenant).saturating_sub(stuck + self.reserve(cx))
     }
 
     /// The room that is kept for this node's own instrument and outputs.

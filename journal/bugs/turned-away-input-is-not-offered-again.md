@@ -1,0 +1,21 @@
+# An input that was turned away stayed away
+
+**Found by** CI: `a_storm_leaves_two_copies_and_refuses_no_raw_data` had 141 copies of the maps before the storm, and not 144. [The limit on what a rover cannot delete again](mates-result-takes-two-days.md) had caused it, and no release has it.
+
+**How it showed.** One map was on one disk for 34 minutes beside a rover with room for it. Another rover lacked a saved map that both its neighbours had, until its task was handed on.
+
+**Causes.**
+
+1. An unsaved input beyond the limit was answered with "no room". A sender then waits until the peer tells of more room. But what ends this refusal is that the pack is saved elsewhere, which changes no room.
+2. The limit counted all arriving inputs, also the saved ones that make way for raw data.
+
+**Fix.** Such an input is put off, so it is offered again at growing intervals, and it no longer counts as displaced. That gave 143 copies. The limit leaves out what will make way, which gave 144.
+
+**Test.** That drill, unchanged.
+
+**Cost.** A manifest for each try, in the end one in 20 minutes for each input that waits.
+
+**Wrong guesses.** The changes to further copies and to sharing queues were suspected too.
+
+**Left.** Under the limit, each of the drill's twelve rovers can keep one map beside its own, so the ring has no place to spare. If both neighbours of a maker take other maps first, its map stays unsaved and its readers go to it.
+In seeds 2 to 7, the rovers lack 13, 14, 12, 0, 4 and 1 of the 144 copies, and lacked none before the limit. A third map would fit in the share for results, [which would then take room from the two days](team-at-reserve-refuses-tiny-input.md).
