@@ -94,6 +94,15 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a map is on one disk")]
+    fn every_map_is_saved_in_a_ring_with_no_place_to_spare() {
+        for seed in 2..=7 {
+            let outcome = Storm { seed, rovers: 12, together: false }.play("escrow").unwrap();
+            assert!(outcome.fewest_copies >= 2, "a map is on one disk");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "hours of work are repeated")]
     fn a_shorter_cut_repeats_next_to_nothing_in_another_basin() {
         let case = DeadRover { seed: 14, ..silent_rover(SOL, Fate::CutOff(8 * HOUR)) };
