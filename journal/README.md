@@ -737,6 +737,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An idle reader of one dataset kept all of a deleted pack on the disk](bugs/idle-reader-pins-deleted-pack.md)
 - [An input does not cross a full lander](bugs/input-does-not-cross-full-lander.md)
 - [An input lost the date in its name, which was taken for a revision's tag](bugs/dated-name-loses-its-date.md)
+- [An input that was turned away stayed away](bugs/turned-away-input-is-not-offered-again.md)
 - [An interrupted `get` left its draft for good](bugs/interrupted-get-leaves-draft.md)
 - [An interrupted upgrade could not back out](bugs/interrupted-upgrade-no-way-back.md)
 - [An old kernel hid a killed step](bugs/old-kernel-misses-killed-step.md)
@@ -1049,6 +1050,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Rows above the header were dropped, and a commented row ran](bugs/csv-rows-taken-for-titles.md)
 - [runtimes-need-closed-paths](bugs/runtimes-need-closed-paths.md)
 - [same-file-refused-after-upgrade](bugs/same-file-refused-after-upgrade.md)
+- [Saved data stayed on one disk behind a full rover](bugs/lost-copy-behind-a-full-rover.md)
 - [scrub-reads-the-cache](bugs/scrub-reads-the-cache.md)
 - [seal-lists-rotted-frame](bugs/seal-lists-rotted-frame.md)
 - [seal-of-rescued-names](bugs/seal-of-rescued-names.md)
@@ -1106,6 +1108,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The feed announced a withdrawn result as final and readable](bugs/feed-announces-withdrawn-result.md)
 - [The feed counted stowed raw data as missed results](bugs/feed-counts-stowed-raw-as-missed.md)
 - [The feed dropped events in a restart, with `missed` at 0](bugs/feed-loses-events-in-restart.md)
+- [The finding that a kind varies came and went](bugs/varying-kind-flickers.md)
 - [The fix of vouching stopped bundles that `/bin/sh` runs](bugs/upgrade-stops-bundled-kind.md)
 - [The fix of vouching stranded the tasks of a bundle's earlier version](bugs/new-bundle-strands-open-tasks.md)
 - [The form for plans kept an old verdict, and wiped new text (W10)](bugs/w10-submit-form.md)

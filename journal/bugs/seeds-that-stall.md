@@ -91,6 +91,7 @@ A user sees a sound task read `failed` after one long storm, and must `retry` it
 
 **It has no failing test now.** The seed stopped meeting it when spot checks changed, which moves its timing and not this code. A staged sole host that crashed every 20 to 70 seconds for nine hours,
 linked at every start, at some or only at the first, finished its task in all 24 variants.
+The seed got stuck on the same task again at 174b1e28, and passed three commits later. So the likely fix can be tried on that commit.
 
 ## Both rounds of runs are lost
 
