@@ -4,6 +4,7 @@
 
 In 0.7.0 four slots ran about 2,600 tiny tasks a second, where `bench/floor.c` starts 6,200 on one. The aim was 1.5 times that.
 The runner had since been changed for safety, and not timed. **The median reached 1.47, which just misses. Python scripts got slower.**
+[A later timing](../runs/timed-against-0.7.0.md) gave 1.59, and 0.83 and 0.94 for Python in longer runs.
 
 All times are of `bench/tiny_tasks.py` on 32 idle cores of AMD EPYC with Linux 6.18, in turn, with every result checked.
 
@@ -96,9 +97,9 @@ It costs one more process for each slot, with no memory of its own.
 - **Landlock** copies some 250 rules into each task's domain. That is 7% of the warden's samples, and most of the rules are there because `/etc` holds secrets.
 - **The round trip to the node** takes 230 µs, of which the warden uses half. Only an order that is left at a busy warden would end it. A cancel, a suspension and another try would all have to cope with that.
 - **Half of all processor time is the nodes'**, and did not fall. It is flat: in a profile on the busy machine no function of ours had 1%.
-- **Python's loss is not traced.** Its runs last only 3.5 s, so their start and end weigh much, and its time in the warden fell. 5a9f84ea ran 182 and the first step 172, once each.
+- **Python's loss is real, and not fixed.** It is 1.5 to 2 ms a task, and went away in one run without the lasting listener. [Why is not known](../runs/timed-against-0.7.0.md#where-python-loses-it).
   A job of over 10 ms is not handed over ahead, so its slot waits for the bundle's hash and for a step of the node.
-- **Plans that follow each other without a pause** should still wait for the pace of packs, which is one in 200 ms or more after a burst of 16. That was not changed or timed, and neither was the `responses` benchmark.
+- **Plans that follow each other without a pause** should still wait for the pace of packs, which is one in 200 ms or more after a burst of 16. That was not changed, though `bench/run results` now gives 59 ms for them, from 198. The `responses` benchmark was not run.
 
 **Tests.** Three in `reuse.rs` of crates/runner/tests/tasks count process ids, inodes and calls, and failed on the runner of 5a9f84ea.
 The daemon's `the_last_output_of_a_queue_waits_for_no_other` was not seen to fail. Drafting, the vouches and what moved behind the verdict have no test of their speed.
