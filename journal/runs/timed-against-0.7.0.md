@@ -46,7 +46,7 @@ So the sharing is even, and the plan's end is not the cause. A third sitting spl
 With it the medians of the first three waits hardly move, and their slowest tenths are about twice as slow. Yet they are the node's phases, which never touch the listener.
 
 Each of them wakes a thread. My guess is that a new filter and teller for each run keep idle processors of a virtual machine awake, or move the tasks among them. That was not tested, nor was bare metal.
-Linux 7.1 and later need no listener for such a run. On a busy machine with 7.3, the two builds ran 93 and 92 a second, side by side.
+Linux 7.1 and later need no listener for such a run. On a busy machine with 7.3, 0.7.0 ran 93 a second and fd68ad38 92, side by side, once.
 
 I first blamed the sharing, then the node's steps, then a lock held over a sync. On that busy machine the nodes did equal shares, the steps' profiles were alike, and syncs of 60 ms did not lengthen the new build's wait.
 
