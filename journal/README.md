@@ -225,6 +225,7 @@ These are measurements and checks, with their methods.
 - [The targets of 0.5.0, met and missed](runs/targets-of-0.5.0.md)
 - [The targets of 0.7.0](runs/targets-of-0.7.0.md)
 - [Timed against 0.6.0](runs/timed-against-0.6.0.md)
+- [Timed against 0.7.0](runs/timed-against-0.7.0.md)
 - [What 0.5.0 deleted, and what it added](runs/mechanisms-of-0.5.0.md)
 - [What delay a link can bear](runs/long-delays.md)
 - [What release 0.4.0 fixed, and what that cost](runs/what-0.4.0-fixed.md)
@@ -670,6 +671,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task failed while its sound result was crossing](bugs/known-task-fails-beside-sound-result.md)
 - [A task fails if it leaves a scratch file with the name of its output](bugs/scratch-with-outputs-name-fails-task.md)
 - [A task for an added node read `failed` where the fleet file lacked that node](bugs/task-of-added-node-reads-failed.md)
+- [A task is given up beside its saved result (open)](bugs/task-given-up-beside-saved-result.md)
 - [A task is skipped if a seal rules out the input of its priority](bugs/sealed-out-priority-skips-task.md)
 - [A task of an old, stalled plan stayed `failing` after its kind's version was raised](bugs/new-version-misses-filed-plan.md)
 - [A task read `failed` for disagreement, and a late run then settled it (open)](bugs/given-up-run-settles-failed-task.md)

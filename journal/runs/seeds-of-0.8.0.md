@@ -89,6 +89,12 @@ That is [the known bug](../bugs/sole-host-with-a-stuck-bit.md).
 | --- | --- | --- | --- |
 | fd68ad38 | Ranges from 2045140000, 2345140000, 2535140000, 3002140000 and 3045140000 | None. Four were cut off, and that from 3002140000 had just begun when this was written | None printed |
 | 31fa8eb3 | 30 each from 2040150000 and 3000150000 | All | None |
+| f31157e7 | 60 each from 1000150000, 2045150000, 2345150000, 2535150000, 3002150000 and 3045150000 | All | Two, which are open |
+
+**2535150054** [gives a task up beside its saved result](../bugs/task-given-up-beside-saved-result.md), as 0.7.0 does.
+
+**2345150020** spends its budget of events. It passes on 0.7.0 and 5a9f84ea in under 30 seconds, and five builds from 1f110ed2 on did not end it in 50. Its rovers entrust packs to each other thousands of times in a few minutes, in a fleet with no lander.
+That looks like [the copy tokens that go round](../bugs/copy-tokens-go-round.md). Whether the new limit on room causes it, or has only shifted the seed, was not traced. It has no test of its own.
 
 These came from other runs.
 
