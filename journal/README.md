@@ -201,6 +201,7 @@ These are measurements and checks, with their methods.
 - [A newcomer's pipeline, and a second look at devices](runs/a-newcomers-pipeline.md)
 - [A thousand nodes on fifty machines](runs/fifty-machines.md)
 - [A thousand processes on one machine](runs/thousand-processes.md)
+- [A thousand processes that all have every fact](runs/thousand-processes-of-0.8.0.md)
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
 - [Checks that were weakened for 0.8.0, and restored](runs/checks-changed-for-0.8.0.md)
