@@ -12,8 +12,8 @@
 
 **Fix.** The plan's `nodes` still do at once. Otherwise each node that knows of the mismatch, and whose own file allows no second host, says so in the task's cell.
 The run is marked once every node that is left has. Files only move forward, so when the first of them spoke, no file in the fleet allowed a second host.
-The word is a `SeeDeadEnd` vote under `TermId::NONE`, which counts in no term and needs no new format. If a node stays away until the deadline, the task fails.
-Nodes that are in touch are waited for even then: at first a late or retried task was given up on before their words had come.
+The word is a `SeeDeadEnd` vote under `TermId::NONE`, which counts in no term and needs no new format. If a node stays away past the deadline, and for the `silence`, the task fails.
+At first a late or retried task was given up on before their words had come.
 
 **Argued, and not built.** A majority of the witnesses can have an old file. A digest of the file in each profile would not do either, since news that a node is up can outrun its profile.
 

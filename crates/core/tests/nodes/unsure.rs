@@ -376,15 +376,30 @@ fn also_when_they_differ_after_the_deadline() {
     assert!(is_accepted_whole(&mut bench, task));
 }
 
-#[test]
-fn but_the_task_fails_at_its_deadline_if_one_node_has_yet_to_say_so() {
+/// Its runs have differed for a day, in which node 4 could not say what its fleet file allows.
+fn lacking_one_word() -> (Bench, TaskId) {
     let (mut bench, task) = tied_by_its_kind();
+    bench.drain();
     (0..NODES).for_each(|node| bench.cut(node, 4));
     bench.put(5, "raw/go", "go");
     run(&mut bench, true);
     bench.slow_jobs = false;
+    bench.run_until(|it| it.now > 24 * HOUR);
+    (bench, task)
+}
+
+#[test]
+fn and_when_one_node_says_so_only_after_a_long_cut() {
+    let (mut bench, task) = lacking_one_word();
+    bench.link_all();
+    assert!(is_accepted_whole(&mut bench, task), "it failed for the absence of a bystander");
+}
+
+#[test]
+fn but_the_task_fails_if_that_node_stays_away() {
+    let (mut bench, task) = lacking_one_word();
     assert!(bench.run_until(|it| stage(it, task) == Stage::Failed));
-    assert!(bench.runs.len() == 2 && bench.now > HOUR);
+    assert!(bench.runs.len() == 2 && bench.now > bench.fleet.silence);
 }
 
 #[test]

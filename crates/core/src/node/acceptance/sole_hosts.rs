@@ -2,7 +2,8 @@
 //!
 //! A node may settle that by itself if the plan names no other host. Any one fleet file may be
 //! outdated, so files rule the others out only once every node has said so of its own, knowing of
-//! the mismatch. A program or room may yet come, so their lack only fails the task at its deadline.
+//! the mismatch. An absent node's word is waited for through any cut. A program or room may yet come, so
+//! their lack only fails the task at its deadline.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,10 +13,6 @@ use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::directory::{Known, due};
-use crate::time::{MINUTE, Millis};
-
-/// The word of a node that was heard of so lately is waited for even after the deadline.
-const IN_TOUCH: Millis = 15 * MINUTE;
 
 impl AcceptanceMut<'_> {
     pub(super) fn mark_sole_hosts(&mut self, plan: PlanId, tasks: Range<u32>) {
@@ -76,7 +73,7 @@ impl AcceptanceMut<'_> {
         let will_say = |node| {
             self.cx.is_retired(node)
                 || cell.votes.contains(&cell.word_of_one_host(node))
-                || self.cx.clocks.silence(node, self.cx.now) < IN_TOUCH
+                || self.cx.clocks.silence_over_restarts(node, self.cx.now) < self.cx.fleet.silence
         };
         let may_be_marked = || {
             self.cx.hosts(block.demand(&self.cx.fleet)).eq([maker])
