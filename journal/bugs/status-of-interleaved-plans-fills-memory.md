@@ -8,10 +8,12 @@ The script uses a tenth of that size. In the control the second plan does not re
 
 **Cause.** `endless_waits` in crates/core/src/node/inspect/stuck/cycles.rs spells out and stores every input of every unrun task of such plans, for each question.
 
-**Fix.** The search for cycles gives up after 100,000 inputs, and calls nothing stuck.
+**First fix.** The search for cycles gave up after 100,000 inputs, and called nothing stuck. So `wait` never ended on a true cycle among larger plans.
 
-**Cost.** A true cycle among larger plans waits for good, as in 0.5.0. A search by blocks would mend that.
+**Fix.** The search goes from each unrun task to the ranges of its readers, and keeps one count for each task. No task's inputs are spelt out, so it needs no limit.
+
+**Cost.** While plans read from each other, a question matches the name of each of their unrun tasks two or three times.
 
 **Test.** [The script](../../tests/bugs/status-of-interleaved-plans-fills-memory/README), which failed before and passes now.
 `a_question_about_large_plans_that_read_each_other_takes_little_memory` in crates/core/tests/nodes/dead_ends/obstacles.rs takes 199 MB and fails without the fix.
-`a_cycle_among_large_plans_is_found` is expected to fail.
+`a_cycle_among_large_plans_is_found` failed with the first fix.

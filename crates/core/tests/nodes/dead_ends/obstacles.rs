@@ -186,7 +186,6 @@ fn a_question_about_large_plans_that_read_each_other_takes_little_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the cycle is not found")]
 fn a_cycle_among_large_plans_is_found() {
     assert_eq!(ask_about_interleaved_plans("map/1").0, 20_000, "the cycle is not found");
 }

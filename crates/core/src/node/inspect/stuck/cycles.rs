@@ -2,17 +2,18 @@
 //! nodes that cannot talk can each take a part of one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::{Bar, Fate, Spot, Trace};
 
-/// The search spells out each input for each question, so with more it would hold up the node.
-const MOST_INPUTS: usize = 100_000;
-
 /// The tasks of which one must run for an input to come.
 type Makers = SmallVec<[Spot; 1]>;
+
+/// Tasks of the plan in that place, with how many inputs each waits for, and the maker of one.
+type Readers = FxHashMap<(usize, Range<u32>), (u32, Spot)>;
 
 impl Trace<'_> {
     pub(super) fn end_cycles(&mut self) {
@@ -36,39 +37,74 @@ impl Trace<'_> {
         }
     }
 
-    /// The tasks that no order of runs gets to, each with such a one that it waits for.
+    /// The tasks that no order of runs gets to, each with such a one that it waits for. It goes from makers
+    /// to ranges of readers, so that no task's inputs are spelt out.
     fn endless_waits(&self) -> BTreeMap<Spot, Spot> {
-        let (mut inputs, mut lacking) = (Vec::new(), FxHashMap::<Spot, usize>::default());
-        let mut supplies = FxHashMap::<Spot, SmallVec<[usize; 2]>>::default();
-        let mut budget = 0..MOST_INPUTS;
-        for at in self.plans_in_cycles() {
-            for reader in
-                self.states[at].all().map(|task| (at, task)).filter(|&it| self.is_unrun(it))
-            {
-                for name in self.plans[at].inputs(reader.1) {
-                    if budget.next().is_none() {
-                        return BTreeMap::new();
-                    }
-                    let Some(makers) = self.awaited(at, &name) else { continue };
-                    makers
-                        .iter()
-                        .for_each(|&it| supplies.entry(it).or_default().push(inputs.len()));
-                    *lacking.entry(reader).or_default() += 1;
-                    inputs.push(Some((reader, makers[0])));
+        let plans = self.plans_in_cycles();
+        let tasks = plans.iter().flat_map(|&at| self.states[at].all().map(move |task| (at, task)));
+        let mut left = Vec::from_iter(tasks.filter(|&it| self.is_unrun(it)));
+        let mut lacking = FxHashMap::from_iter(left.iter().map(|&it| (it, 0)));
+        for ((at, tasks), (count, _)) in self.readers_of(&left, &lacking) {
+            for task in tasks {
+                lacking.entry((at, task)).and_modify(|it| *it += count);
+            }
+        }
+        let mut free = Vec::from_iter(left.iter().copied().filter(|it| lacking[it] == 0));
+        while !free.is_empty() {
+            let mut supplied = Readers::default();
+            for maker in free.drain(..) {
+                self.add_readers(maker, &lacking, |_| true, &mut supplied);
+                lacking.remove(&maker);
+            }
+            for ((at, tasks), (count, _)) in supplied {
+                for reader in tasks.map(|task| (at, task)) {
+                    let Some(inputs) = lacking.get_mut(&reader) else { continue };
+                    *inputs -= count;
+                    free.extend((*inputs == 0).then_some(reader));
                 }
             }
         }
-        let mut free =
-            Vec::from_iter(supplies.keys().copied().filter(|it| !lacking.contains_key(it)));
-        while let Some(maker) = free.pop() {
-            for input in supplies.remove(&maker).into_iter().flatten() {
-                let Some((reader, _)) = inputs[input].take() else { continue };
-                let left = lacking.entry(reader).or_default();
-                *left -= 1;
-                free.extend((*left == 0).then_some(reader));
+        left.retain(|it| lacking.contains_key(it));
+        let mut waits = BTreeMap::new();
+        for ((at, tasks), (_, maker)) in self.readers_of(&left, &lacking) {
+            for reader in tasks.map(|task| (at, task)).filter(|it| lacking.contains_key(it)) {
+                waits
+                    .entry(reader)
+                    .and_modify(|it: &mut Spot| *it = maker.min(*it))
+                    .or_insert(maker);
             }
         }
-        inputs.into_iter().flatten().collect()
+        waits
+    }
+
+    /// Each input counts once, whatever the number of its makers.
+    fn readers_of(&self, makers: &[Spot], unmade: &FxHashMap<Spot, u32>) -> Readers {
+        let mut readers = Readers::default();
+        for &maker in makers {
+            self.add_readers(maker, unmade, |all| all[0] == maker, &mut readers);
+        }
+        readers
+    }
+
+    /// Adds those that wait for this task's result, if all its makers are `unmade` and pass the test.
+    fn add_readers(
+        &self,
+        maker: Spot,
+        unmade: &FxHashMap<Spot, u32>,
+        test: impl Fn(&Makers) -> bool,
+        readers: &mut Readers,
+    ) {
+        let name = self.plans[maker.0].name(maker.1);
+        let counts = |all: Makers| {
+            all.contains(&maker) && all.iter().all(|it| unmade.contains_key(it)) && test(&all)
+        };
+        for at in self.places.readers(&name) {
+            if self.awaited(at, &name).is_some_and(counts) {
+                self.plans[at].consumers(&name, |tasks, _| {
+                    readers.entry((at, tasks)).or_insert((0, maker)).0 += 1;
+                });
+            }
+        }
     }
 
     fn is_unrun(&self, spot: Spot) -> bool {
