@@ -9,8 +9,7 @@ use corvid_sim::Script;
 use crate::{FAST, MB};
 
 #[test]
-#[should_panic(expected = "the cut-off node refuses a sound plan")]
-fn known_issue_a_cut_off_node_takes_a_plan_though_all_members_that_it_knows_are_retired() {
+fn a_cut_off_node_takes_a_plan_though_all_members_that_it_knows_are_retired() {
     let mut world = Script::new().landers(4).rovers(9, "64 GB").start();
     let [home, rover] = world.ids(["rover-8", "rover-9"]);
     let all = Vec::from_iter(world.scenario().fleet.ids());

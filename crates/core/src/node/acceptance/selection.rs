@@ -172,13 +172,27 @@ impl Selection<'_> {
     }
 
     /// Whether some parties are retired, and all others have been heard of since. Those may have opened
-    /// later terms, as the rest were retired one by one.
+    /// later terms, as the rest were retired one by one. If no other is left, any node near them may have
+    /// taken a seat, so it takes word from most of those.
     fn has_word_since_retirements(&self, terms: &Terms) -> bool {
-        let parties = terms.parties();
-        let last = parties.iter().filter_map(|&node| self.cx.ledger.retired_at(node)).max();
-        last.is_some_and(|since| {
-            parties.into_iter().all(|it| self.cx.is_retired(it) || self.has_word_of(it, since))
-        })
+        let (cx, parties) = (self.cx, terms.parties());
+        let Some(since) = parties.iter().filter_map(|&it| cx.ledger.retired_at(it)).max() else {
+            return false;
+        };
+        let has_word = |node| self.has_word_of(node, since);
+        let is_left = |&it: &NodeId| it != cx.me && !cx.is_retired(it);
+        let mut left = parties.iter().copied().filter(is_left).peekable();
+        if left.peek().is_some() {
+            return left.all(has_word);
+        }
+        let is_near = |&it: &NodeId| {
+            !cx.is_retired(it)
+                && !cx.suspects.is_gone(it)
+                && !cx.is_far_from(it, parties.iter().copied())
+        };
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            cx.fleet.ids().filter(is_near).partition(|&it| has_word(it));
+        heard.len() > unheard.len()
     }
 
     /// Whether this node knows what the other knew at that mission time.
