@@ -15,4 +15,7 @@ That is the rule for a stored run, so no node can have grounded it.
 
 **Cost.** An entry in every ledger for each such input, up to 64 for a run. It is a new kind of post in disk format 1.5 and wire version 5.
 
-**What is left.** If a run had more than 64 undecided inputs and only a later one loses, the task still stays `saved`. `corvid redo` makes it a new task.
+**More inputs.** Those of its own plan [are posted as up to 64 stretches](retry-after-a-release.md#the-task-stays-saved). A `retry` is refused, with the advice to `redo`, if later ones come from another plan or fill all those stretches.
+`that_retry_is_refused_if_too_many_of_them_lie_between_other_inputs` failed before the last of these.
+
+**What is left.** The task still stays `saved` if the retry is given on a node that has not heard of the deletion. `known_issue_so_it_is_on_a_node_that_has_not_heard_of_the_release` is expected to fail.

@@ -286,30 +286,64 @@ fn equal_twins_are_not_flagged_while_the_one_node_with_a_fingerprint_is_away() {
 #[test]
 fn a_retried_task_finishes_though_the_last_of_many_inputs_of_its_released_run_lost() {
     for inputs in [64, 65, 200] {
-        assert!(finishes_after_a_release_and_a_lost_input(inputs), "{inputs} inputs");
+        assert_eq!(finishes_after_a_lost_input(inputs, false, 0), Ok(true), "{inputs} inputs");
     }
 }
 
-fn finishes_after_a_release_and_a_lost_input(inputs: u32) -> bool {
+#[test]
+fn that_retry_is_refused_if_too_many_of_them_lie_between_other_inputs() {
+    assert_eq!(finishes_after_a_lost_input(64, true, 0), Ok(true));
+    for inputs in [65, 200] {
+        let outcome = finishes_after_a_lost_input(inputs, true, 0);
+        assert!(outcome.is_err_and(|it| it.to_string().contains("`redo` it")), "it stays saved");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stays saved")]
+fn known_issue_so_it_is_on_a_node_that_has_not_heard_of_the_release() {
+    assert_eq!(finishes_after_a_lost_input(64, true, NODES - 1), Ok(true));
+    assert!(finishes_after_a_lost_input(65, true, NODES - 1) != Ok(false), "it stays saved");
+}
+
+/// A route of so many maps, of which the last is wrong, is cancelled, released and retried. Any
+/// `retrier` but the first node misses the release.
+fn finishes_after_a_lost_input(
+    inputs: u32,
+    has_gaps: bool,
+    retrier: usize,
+) -> Result<bool, corvid_core::io::Refusal> {
     let mut bench = Bench::new();
-    let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+    let mut route = near(0, block("route", 1, &[], false));
+    for i in 1..=inputs {
+        route.inputs.push(format!("map/{i}"));
+        if has_gaps {
+            route.inputs.push(format!("raw/{i}"));
+            bench.put(0, &format!("raw/{i}"), "frame");
+        }
+    }
     let maps = near(0, block("map", inputs.into(), &[], true));
     let plan = bench.submit(0, &plan(0..4, vec![maps, route]));
-    let give = |bench: &mut Bench, tasks, order| {
-        bench.command(0, Command::Order { plan, tasks: vec![tasks], order }).unwrap();
+    let give = |bench: &mut Bench, node, order| {
+        let tasks = Vec::from_iter(std::iter::once(0..inputs + 1));
+        bench.command(node, Command::Order { plan, tasks, order })
     };
     while let Some(job) = bench.hosts[0].jobs.first() {
         let is_last = job.task.index + 1 == inputs;
         bench.finish(0, is_last);
     }
     assert!(bench.hosts[0].node.locate("route/1").is_some());
-    give(&mut bench, 0..inputs + 1, Order::Cancel);
-    bench.link_all();
+    give(&mut bench, 0, Order::Cancel).unwrap();
+    let informed = if retrier == 0 { NODES } else { retrier };
+    bench.messages_of_a_meeting(0, NODES - 1);
+    bench.cut(0, NODES - 1);
+    bench.link_among(0..informed);
     pass(&mut bench, 1);
     bench.command(0, Command::Release { prefixes: vec!["map/".into()], names: vec![] }).unwrap();
-    release(&mut bench, "route/1", NODES);
-    give(&mut bench, 0..inputs + 1, Order::Retry);
-    bench.run_until(|bench| bench.finals.contains(&task(plan, inputs)))
+    release(&mut bench, "route/1", informed);
+    give(&mut bench, retrier, Order::Retry)?;
+    bench.link_all();
+    Ok(bench.run_until(|bench| bench.finals.contains(&task(plan, inputs))))
 }
 
 #[test]

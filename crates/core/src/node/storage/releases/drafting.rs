@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::horizons::of_known_packs;
-use crate::ids::{NameKey, PlanId};
+use crate::ids::{NameKey, PlanId, TaskId};
 use crate::io::{Order, Refusal};
 use crate::ledger::decrees::{ExactRelease, Release};
+use crate::ledger::posts::Post;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::ledger::{Shard, ShardKey};
@@ -76,12 +77,15 @@ impl StorageMut<'_> {
         let (Order::Retry, Some(Known { plan, .. })) = (order, self.plans.get(&id)) else {
             return Ok(());
         };
-        // Only the first inputs of a deleted run can still be shown to have lost, and so free its votes.
+        // Only the first inputs of a deleted run, and the first stretches of its own plan's, can still be
+        // shown to have lost, and so free its votes.
         let reads_afar = |task| {
+            let posts = self.cx.ledger.posts(TaskId { plan: id, index: task });
+            let stretches = posts.filter(|it| matches!(it, Post::ReadMany { .. })).count();
             let is_foreign = |name: &String| {
                 plan.producer(name).is_none() && self.plans.producer_of(name).is_some()
             };
-            plan.inputs(task).iter().skip(MOST_READS).any(is_foreign)
+            stretches >= MOST_READS || plan.inputs(task).iter().skip(MOST_READS).any(is_foreign)
         };
         let all = tasks.iter().map(|it| it.start..it.end.min(plan.task_count()));
         for (range, cell) in all.flat_map(|tasks| self.cx.ledger.tasks(id, tasks)) {
