@@ -92,6 +92,17 @@ fn a_rover_that_has_been_cut_off_before_keeps_its_tasks() -> Outcome {
     Ok(())
 }
 
+/// Each rover's only link is to the lander, which so seems to have lost them all.
+#[test]
+fn rovers_keep_their_tasks_in_a_storm_that_breaks_every_steady_link() -> Outcome {
+    let keys = "runtime = '60s'\ndeadline = '1d'";
+    let mut world = with_plan(Script::new().rovers(4, "64 GB").landers(1), "lander-1", 300, keys);
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    all[..4].iter().for_each(|&rover| world.connect(rover, all[4], FAST));
+    assert_eq!(claims_in_a_cut(world, &all[..4])?, 0);
+    Ok(())
+}
+
 #[test]
 fn a_slow_rover_keeps_no_longer_a_queue_than_its_fast_peers() -> Outcome {
     for count in [60, 300, 1200] {

@@ -10,6 +10,8 @@ const LEAST_AGE: Millis = 30 * MINUTE;
 const GAPS: u64 = 32;
 /// A link that breaks within this time of its forecast end has ended as foreseen.
 const FORESEEN: Millis = 5 * MINUTE;
+/// Links that break within this time have a common cause.
+const TOGETHER: Millis = 5 * MINUTE;
 
 impl TransportMut<'_> {
     /// Call when a session of this age has ended.
@@ -20,6 +22,17 @@ impl TransportMut<'_> {
             && contacts.links.likely_left(peer, age, cx.mission_time()) > FORESEEN;
         contacts.meetings.entry(peer).or_default().word_of_loss =
             cx.ledger.word_of_loss(peer).filter(|_| is_surprise);
+        // A node that loses most of its links at once is in a storm, or is itself cut off.
+        let peers = &self.neighbours.peers;
+        let broken = contacts.meetings.iter_mut().filter(|(node, meetings)| {
+            !peers.contains_key(node) && meetings.parted.is_some_and(|at| cx.now - at < TOGETHER)
+        });
+        let broken = Vec::from_iter(broken);
+        if broken.len() > peers.len() {
+            for (_, meetings) in broken {
+                meetings.word_of_loss = None;
+            }
+        }
         self.tell_steadiness();
     }
 
