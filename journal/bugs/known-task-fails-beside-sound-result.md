@@ -21,3 +21,8 @@ The wait also ends when the maker is retired, or unheard of for the `silence`. M
 **What is left.** Witnesses that hear of the failures before they hear of the result still give up, since nothing tells them of it. By reading, so do those that no longer find the task's version or a host for it. Both take a `retry`.
 
 **Tests.** [The script](../../tests/bugs/known-task-fails-beside-sound-result/README), and `a_result_on_its_way_outweighs_the_failures_of_a_later_claim`, which failed before. The two tests after it end the wait in each way.
+
+## The wait hid the failures
+
+Meanwhile `why` spoke only of the second copy, and `retry` said that it changed 0 tasks, though it gave the task its attempts back. The same held of a task that waited for its retrial or for room, and `why` hid those waits behind a result that needed a second run.
+One question now serves all: whether the task needs a run, and has no attempt left. `meanwhile_its_failures_are_told_and_a_retry_counts_it` in crates/core/tests/nodes/dead_ends.rs failed before.

@@ -20,8 +20,7 @@ or away, for an hour, and for a day at most.
 and `that_round_is_kept_until_the_nodes_have_stopped_going_down`. The first, and `a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish`, used to ask for
 `failed` before the retrial. They now ask for it afterwards, with the same bounds on runs.
 
-**Cost.** A task that does take its node down reads `failed` three to six hours later than it did, and `wait` waits that long. `retry` still gives it its attempts at once,
-but does not count it among the tasks that it changed.
+**Cost.** A task that does take its node down reads `failed` three to six hours later than it did, and `wait` waits that long. `retry` still gives it its attempts at once.
 
 ## A second storm used up the retrial
 
@@ -41,9 +40,18 @@ hand it back and forth. Three runs do not wait: one after an excused loss, one t
 
 **Cost.** A task that kills its only host reads `failed` two hours later. A sound one can wait on a node that goes on crashing, for up to a day after its first counted loss, though another is steady.
 
+## One output failed though a whole run made it
+
+**Found by** the swarm, in seed 2335060032. A lost run was written down only for the output that the job had been started for. That one failed, and a later run for its sibling made it and threw it away.
+
+**Fix.** The loss is written down for every output that needs a run, so they wait, run and fail together. Storing the output was the first plan, but the witnesses give up within seconds, before the sibling's run ends.
+
+**Test.** `outputs_share_the_attempts_that_their_process_loses` in crates/sim/tests/sim/outputs.rs.
+
+**Cost.** A process has one task's attempts, and not that many for each output. One that kills its node does so that much less often.
+
 ## What no fix can end
 
 A task that kills its nodes, and a sound one under whose every run a node happens to go down, give every node the same events. So a rule that fails the first after some number of runs fails the second too.
-A rule that never fails it lets one task take nodes down for ever, and `wait` never ends. It now takes a crash under every run of the second round, each on a node that had been up for an hour, or
-a storm of over a day. `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is such a history, and is expected to fail.
+A rule that never fails it lets one task take nodes down for ever, and `wait` never ends. It now takes a crash under every run of two rounds, and [none without the task](task-given-up-beside-saved-result.md). `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is such a history, and is expected to fail.
 Seed 1090000207, the one of 600 that failed after the fix, is such a case, and no test runs it. Only two of its nodes run tasks, so a round has two attempts, and one node went down under both, two hours apart.

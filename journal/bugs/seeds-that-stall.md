@@ -87,11 +87,11 @@ Which node gave the retrial was not traced.
 
 A user sees a sound task read `failed` after one long storm, and must `retry` it. Nothing is lost, and no answer is wrong.
 
-**Likely fix.** Let an unknown clock count as young, at least until another node has told of its clocks. Trace the first run before that.
+**Fixed in 0.8.0.** A wait none of whose clocks is known counts as young, and is timed from then. To count each unknown clock as young would let old, forgotten ones put the task off for ever.
+A round that is spent like this also [no longer counts](task-given-up-beside-saved-result.md), since its node crashes without the task too.
 
-**It has no failing test now.** The seed stopped meeting it when spot checks changed, which moves its timing and not this code. A staged sole host that crashed every 20 to 70 seconds for nine hours,
-linked at every start, at some or only at the first, finished its task in all 24 variants.
-The seed got stuck on the same task again at 174b1e28, and passed three commits later. So the likely fix can be tried on that commit.
+**Test.** `so_does_one_whose_starts_leave_no_clock_behind` in crates/core/tests/nodes/failures.rs failed before. It takes the clocks off the disk, which 24 staged storms had never brought about.
+The seed itself had shifted, so its first run was not traced.
 
 ## Both rounds of runs are lost
 
@@ -106,7 +106,7 @@ Both are [a correct task that fails](lost-task-reads-failed-and-then-finishes.md
 - **2335060032.** `set/free/2/3` has `verify` and two hosts. Lander-1 gave a wrong result under a fault, which is rightly not accepted. On rover-3 a run takes 3,160 seconds, against an estimate of 450, and the rover restarts every two hours or sooner.
   The rover itself stops two more runs, each after about 2,950 seconds. Why was not traced.
 
-In the second, a run does finish at 179,380 s. It stores the outputs `cloud` and `preview`, but not `table`, which has all the lost runs on its record and no attempt left. So one output fails though a whole run made it.
+In the second, a run does finish at 179,380 s. It stores the outputs `cloud` and `preview`, but not `table`, which has all the lost runs on its record and no attempt left. So one output fails though a whole run made it, which [is fixed](lost-task-reads-failed-and-then-finishes.md#one-output-failed-though-a-whole-run-made-it).
 
 ## A result rests on five runs that differ
 
@@ -123,5 +123,5 @@ The check says that `top/1` "was not delivered to rover-1", which refuses it as 
 **Read.** No more runs are asked for once five nodes' results differ, so that verdict never comes. A task that has failed three times on provisional inputs runs again only on final ones. Both rules are meant, and the refusal keeps wrong bytes from a reader.
 `holds_only_unconfirmed` does not excuse such a result while some host has yet to finish the task. It does not allow for a task that has no attempt left.
 
-A user must `redo` the task whose runs differ. Nothing is lost, and no answer is wrong. Whether `status` counts `top/1` as stuck, so that `wait` ends, was not seen. If it does not, the product is at fault too.
-An excuse would have to demand that, and the check is unchanged.
+A user must `redo` the task whose runs differ. Nothing is lost, and no answer is wrong. `status` counts such a reader as stuck, so `wait` ends, and `why` names the failed input.
+`a_result_that_is_built_on_five_differing_runs_is_stuck` in crates/core/tests/nodes/dead_ends.rs stages it, and needed no change of the product. So the fault is the check's, which is unchanged.

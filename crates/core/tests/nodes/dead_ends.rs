@@ -838,6 +838,53 @@ fn it_is_awaited_while_its_node_is_away_for_up_to_the_silence() {
 }
 
 #[test]
+fn meanwhile_its_failures_are_told_and_a_retry_counts_it() {
+    let (mut bench, task) = result_beside_three_failures(2);
+    exchange_news(&mut bench);
+    isolate(&mut bench, 2);
+    let view = bench.hosts[0].node.inspect(0);
+    let counted = view.plan_state(task.plan).unwrap().changes(&[task.alone()], &Order::Retry);
+    assert_eq!(counted, (1, 0), "the retry seems to do nothing");
+    assert_eq!(view.wait(task), Wait::AbsentResult(NodeId(2), [3, 4, 5].map(NodeId).into()));
+    retry(&mut bench, task);
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}
+
+/// The map's only result is on a mesh that can never be accepted, and its other runs failed on that.
+#[test]
+fn a_result_that_is_built_on_five_differing_runs_is_stuck() {
+    let mut bench = Bench::new();
+    (bench.slow_jobs, bench.unsure) = (true, (0..NODES).collect());
+    bench.link_all();
+    let blocks = vec![block("mesh", 1, &[], true), block("map", 1, &["mesh/1"], false)];
+    let plan = bench.submit(0, &plan(0..4, blocks));
+    let map = TaskId { plan, index: 1 };
+    let cell = |it: &Bench| it.hosts[0].node.ledger().task(map).unwrap().clone();
+    let ran = |it: &Bench, index| it.runs.keys().any(|(task, _)| task.index == index);
+    while cell(&bench).failures().count() < 3 {
+        assert!(bench.now < 48 * 60 * MINUTE, "{:?}", cell(&bench));
+        for node in 0..NODES {
+            // The mesh's second run lasts all this time.
+            bench.hosts[node].jobs.sort_by_key(|job| job.task.index);
+            match bench.hosts[node].jobs.last().map(|job| job.task.index) {
+                Some(1) if ran(&bench, 1) => _ = fail(&mut bench, node),
+                Some(index) if !ran(&bench, index) => {
+                    bench.hosts[node].jobs.reverse();
+                    bench.finish(node, true);
+                }
+                _ => {}
+            }
+        }
+        bench.wait(5 * MINUTE);
+        bench.drain();
+    }
+    disagree(&mut bench);
+    assert_eq!(stages(&bench, plan), [Stage::Failed, Stage::Saved]);
+    let view = bench.hosts[0].node.inspect(0);
+    assert_eq!(view.with_suppliers(view.plan_state(plan).unwrap()).stuck_tasks(), [1]);
+}
+
+#[test]
 fn it_is_not_awaited_once_its_node_has_lost_it() {
     let (bench, task) = result_beside_three_failures(2);
     assert_eq!(stage_after_making_way(bench, task), Stage::Failed);

@@ -272,6 +272,69 @@ fn a_storm_of_short_starts_puts_that_round_off_until_peers_say_that_a_day_has_pa
 }
 
 #[test]
+fn so_does_one_whose_starts_leave_no_clock_behind() {
+    let (mut bench, task) = in_its_second_round();
+    let mut crash = |after| {
+        bench.wait(after);
+        let mut disk = bench.hosts[2].disk.clone();
+        if after == 0 {
+            disk.remove(&RecordKey::Clocks);
+        }
+        bench.restart(2, disk);
+        bench.hosts[2].jobs.len()
+    };
+    assert_eq!([0; 12].map(&mut crash), [0; 12], "it uses up an attempt");
+    assert!((0..60).any(|_| crash(HOUR / 2) > 0), "{task:?} is put off for good");
+}
+
+/// Node 2 goes down every two hours for so many days, and no run lasts long enough. With `has_others`,
+/// it runs a task of another plan whenever it is idle, which finishes after the restart.
+fn outlast_a_node(days: u32, has_others: bool) -> (Bench, PlanId) {
+    let keys = Needs { nodes: Some(vec![NodeId(2)]), ..Needs::default() }.into_keys();
+    let on_it = |name: &str| BlockDef { keys: keys.clone(), ..block(name, 1, &[], false) };
+    let (mut bench, id) = linked(vec![on_it("t")]);
+    for crash in 0..12 * days {
+        for _ in 0..4 {
+            bench.wait(HOUR / 2);
+            bench.drain();
+            if bench.hosts[2].jobs.first().is_some_and(|job| job.task.plan != id) {
+                bench.finish(2, false);
+            }
+        }
+        if has_others && bench.hosts[2].jobs.is_empty() {
+            bench.submit(2, &plan(0..4, vec![on_it(&format!("other-{crash}"))]));
+            bench.drain();
+        }
+        bench.restart(2, bench.hosts[2].disk.clone());
+        bench.link_all();
+    }
+    (bench, id)
+}
+
+#[test]
+fn a_task_does_not_fail_for_a_node_that_goes_down_without_it_too() {
+    for has_others in [false, true] {
+        let (mut bench, id) = outlast_a_node(3, has_others);
+        play_for_hours(&mut bench, 8, |_, _| End::Well);
+        assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its node");
+    }
+}
+
+#[test]
+fn but_it_does_not_wait_for_ever_for_that_node_to_be_mended() {
+    let (bench, id) = outlast_a_node(16, false);
+    assert_eq!(count(&bench, id, Stage::Failed), 1);
+}
+
+#[test]
+fn tasks_that_kill_their_only_host_do_not_excuse_each_other() {
+    let keys = Needs { nodes: Some(vec![NodeId(2)]), ..Needs::default() }.into_keys();
+    let (mut bench, id) = linked(vec![BlockDef { keys, ..block("t", 3, &[], false) }]);
+    let deaths = play_for_hours(&mut bench, 30, |_, _| End::Kills);
+    assert!(count(&bench, id, Stage::Failed) == 3 && deaths <= 3 * 8, "{deaths} deaths");
+}
+
+#[test]
 fn a_storm_that_never_ends_puts_that_round_off_by_a_day_at_most() {
     let (mut bench, task) = in_its_second_round();
     storm(&mut bench, 24 * 6, true);

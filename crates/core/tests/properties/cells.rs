@@ -138,7 +138,10 @@ fn marked_run() -> impl Strategy<Value = (RunId, Marks)> {
     let result = (run(), proptest::sample::subsequence(marks, 0..=4))
         .prop_map(|(id, some)| (id, some.into_iter().fold(Marks::NONE, |all, mark| all | mark)));
     let failure = (run(), any::<[bool; 2]>()).prop_map(|(id, [excused, retried])| {
-        (RunId { attempt: 9, ..id }, Failure { cause: Cause::Program, excused, retried }.into())
+        (
+            RunId { attempt: 9, ..id },
+            Failure { excused, retried, ..Failure::of(Cause::Program) }.into(),
+        )
     });
     prop_oneof![result, failure]
 }

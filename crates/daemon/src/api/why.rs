@@ -248,6 +248,12 @@ fn about_task(
             let cause = cause.unwrap_or_default();
             format!("failed on {nodes}{cause}, and runs again only if it is retried{unless}")
         }
+        Wait::AbsentResult(maker, nodes) => format!(
+            "has a local result on {}, which waits for a second copy to be saved; its other runs \
+             failed on {}, so it runs again only if it is retried",
+            who(node, maker),
+            list(nodes.into_iter().map(|id| view::node_name(node, id)))
+        ),
         Wait::Reprieve => format!(
             "{failed}, because witnesses voted to give up on it for a cause that has since gone; retry it"
         ),

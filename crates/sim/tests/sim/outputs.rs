@@ -1,7 +1,8 @@
 //! Tasks whose process makes several outputs.
 
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order};
+use corvid_core::node::inspect::Wait;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -113,6 +114,30 @@ fn a_run_for_a_retried_output_flags_a_sibling_of_any_size_that_it_does_not_match
         world.run_for(MINUTE)?;
         assert_eq!(world.audit().was_flagged(sibling), differs, "{retried} was retried");
         audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn outputs_share_the_attempts_that_their_process_loses() -> Outcome {
+    for crashes in [5, 8] {
+        let mut world = basin(&meshes(1, "10m", "nodes = ['rover-1']"));
+        world.connect_all(&ALL, FAST);
+        let names = ["mesh/1/cloud", "mesh/1/preview"];
+        let is_running = |world: &Simulation| {
+            let (Some(plan), Some(rover)) = (world.plan_id(0), world.node(ROVER)) else {
+                return false;
+            };
+            (0..2).any(|index| rover.inspect(0).wait(TaskId { plan, index }) == Wait::Run)
+        };
+        for _ in 0..crashes {
+            assert!(world.wait_for(12 * HOUR, is_running)?);
+            world.run_for(MINUTE)?;
+            world.inject(ROVER, FaultKind::Crash { lasting: SECOND });
+        }
+        world.run_for(24 * HOUR)?;
+        let saved = names.map(|it| world.audit().was_saved(it));
+        assert_eq!(saved, [crashes == 5; 2], "after {crashes} crashes");
     }
     Ok(())
 }

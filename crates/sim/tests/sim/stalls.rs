@@ -459,15 +459,7 @@ fn a_lander_without_slots_hands_a_task_on_once_its_rover_has_left() -> Outcome {
     Ok(())
 }
 
-/// The known issue is not fixed, but this seed no longer meets it.
 #[test]
 fn the_seed_that_once_spent_a_retrial_in_minutes_ends_well() {
     Case::new(2_045_060_141).run().unwrap();
-}
-
-/// See journal/bugs/task-given-up-beside-saved-result.md.
-#[test]
-#[should_panic(expected = "first/1/1/3/3 is saved, but not accepted")]
-fn known_issue_a_task_with_a_saved_result_is_not_given_up() {
-    Case::new(2_535_150_054).run().unwrap();
 }

@@ -13,6 +13,9 @@ use crate::ledger::task::{Cause, Failure, Marks, Phase, Run, TaskCell};
 use crate::ledger::terms::{Base, Term};
 use crate::plan::{Block, same_version};
 
+/// A node may go down for ever, and a task may kill it besides. Each lost run stays in every ledger.
+const MOST_RETRIALS: usize = 10;
+
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -188,6 +191,11 @@ impl Chances {
         cell.needs_final_inputs(self.attempts)
     }
 
+    /// Whether it needs a run, and has no attempt left.
+    pub fn lacks_attempts(&self, cell: &TaskCell, verify: bool) -> bool {
+        !cell.is_over() && cell.is_spent(self.attempts) && cell.lacks_result(verify)
+    }
+
     /// Whether it has no attempt left until the fleet gives it back those that its nodes lost.
     pub fn awaits_retrial(&self, cell: &TaskCell) -> bool {
         cell.is_spent(self.attempts) && retrial(cell, self.attempts).is_some()
@@ -317,9 +325,12 @@ pub fn lost_runs(cell: &TaskCell) -> impl Iterator<Item = (&Run, Failure)> {
 }
 
 /// The fact that gives a task its attempts back, until it has had a whole round of them back. So a
-/// stray loss long ago does not use up the retrial.
+/// stray loss long ago does not use up the retrial, and nor do losses by chance.
 pub fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
-    if lost_runs(cell).filter(|(_, loss)| loss.retried).count() >= attempts {
+    let given_back = || lost_runs(cell).filter(|(_, loss)| loss.retried);
+    if given_back().filter(|(_, loss)| !loss.by_chance).count() >= attempts
+        || given_back().count() >= MOST_RETRIALS * attempts
+    {
         return None;
     }
     let runs = lost_runs(cell).filter(|(_, loss)| loss.counts()).filter_map(|it| it.0.retried());

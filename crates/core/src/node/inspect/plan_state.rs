@@ -330,7 +330,13 @@ impl PlanState {
             let (mut stopped, mut marked) = (0u32, 0u32);
             for (run, cell, stage) in tasks.iter().flat_map(|tasks| plan.staged(tasks.clone())) {
                 let count = run.len() as u32;
-                if stage == Stage::Cancelled || stage.is_ailing() && *order == Order::Retry {
+                let verify =
+                    || plan.definition.as_ref().is_some_and(|it| it.block(run.start).verify);
+                let is_held_up = || {
+                    stage.is_ailing()
+                        || cell.is_some_and(|cell| plan.chances.lacks_attempts(cell, verify()))
+                };
+                if stage == Stage::Cancelled || *order == Order::Retry && is_held_up() {
                     stopped += count;
                 } else if cell.is_some_and(|cell| !cell.closed && cell.cancelled()) {
                     marked += count;

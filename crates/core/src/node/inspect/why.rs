@@ -9,7 +9,7 @@ use crate::ids::{NameKey, NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
 use crate::node::Node;
-use crate::node::context::{DeadEnd, Stage, live_runs};
+use crate::node::context::{DeadEnd, Stage, abandoned_runs, live_runs};
 use crate::node::demand::{Curfew, State};
 use crate::node::directory::{due, pieces};
 use crate::plan::Plan;
@@ -26,6 +26,8 @@ pub enum Wait {
     Nothing,
     /// A planner's retry, after it failed on these nodes.
     Retry(Vec<NodeId>),
+    /// That, or a second copy of the result that the first node made.
+    AbsentResult(NodeId, Vec<NodeId>),
     /// A planner's retry, since its witnesses voted to give up on it before the cause went away.
     Reprieve,
     /// The further round of attempts that the fleet gives it by itself, hours after runs were lost.
@@ -115,14 +117,14 @@ impl Inspector<'_> {
             return Wait::Nothing;
         };
         let block = known.plan.block(task.index);
+        let lacks_attempts = self.chances.lacks_attempts(cell, block.verify);
+        let failed_on = || cell.failures().map(|run| run.id.start.node).collect();
         match self.stage(task) {
             Stage::Unknown | Stage::Cancelled | Stage::Accepted => Wait::Nothing,
             Stage::Skipped => Wait::Never(self.void_input(task, &known.plan)),
             Stage::Failing | Stage::Disputed | Stage::Failed => {
                 match self.chances.dead_end(self.case(task), cell) {
-                    Some(DeadEnd::Attempts) => {
-                        Wait::Retry(cell.failures().map(|run| run.id.start.node).collect())
-                    }
+                    Some(DeadEnd::Attempts) => Wait::Retry(failed_on()),
                     Some(DeadEnd::GivenUp) => Wait::Reprieve,
                     other => other.map_or(Wait::Nothing, Wait::Replacement),
                 }
@@ -130,8 +132,11 @@ impl Inspector<'_> {
             Stage::Waiting if self.node.plans.standing.is_pending(task.plan) => {
                 Wait::Start(known.header.submitted.saturating_sub(self.node.cx.sure_time()))
             }
-            Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
-            Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
+            _ if lacks_attempts && self.chances.awaits_retrial(cell) => Wait::Retrial,
+            _ if lacks_attempts && self.chances.awaits_room(cell) => Wait::OutputRoom,
+            _ if lacks_attempts && let Some(run) = abandoned_runs(cell).next() => {
+                Wait::AbsentResult(run.id.start.node, failed_on())
+            }
             _ if let Some(input) = self.doubted_input(task, cell) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
                 Wait::Holder if self.is_running(task) => Wait::Run,

@@ -144,6 +144,7 @@ impl WorkMut<'_> {
     pub fn review_failures(&mut self) {
         self.end_rests();
         self.end_offers();
+        self.weigh_last_crash();
         self.retry_lost_tasks();
         self.take_up_put_off_tasks();
     }

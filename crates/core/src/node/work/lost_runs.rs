@@ -3,7 +3,8 @@
 //! That happens to sound tasks too, so a lost run is excused until its task has a record of them. The
 //! task then runs alone, so that no neighbour can share the blame. Even that is no proof while nodes
 //! go down often, so some hours later, when they stay up, any node gives the task one more round of attempts.
-//! A node that has just gone down puts those off, so that one bad hour does not use them all up.
+//! A node that has just gone down puts those off, so that one bad hour does not use them all up. If it
+//! also goes down with no task to blame, it marks its losses as *by chance*, and they earn another round.
 //!
 //! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
 //! list to be durable, so one that takes the node down at once is missed. But the node then knows
@@ -29,15 +30,15 @@ const CAREFUL_JOBS: u32 = 1024;
 /// A task is retried once its losses have stood from one look to the next, or the starts that wrote
 /// them down have been gone for as long. Looks are forgotten at a restart, and clocks are not.
 const LOOKING_GAP: Millis = 3 * HOUR;
-/// The nodes that lost it must have stayed up, or away, for this long, or it would be lost again.
+/// The nodes that lost it must have stayed up, or away, for at least this long, or it would be lost again.
 const STEADY: Millis = HOUR;
 /// Some never do, so they are waited for no longer than this.
 const LONGEST_WAIT: Millis = 24 * HOUR;
 
-/// The tasks with lost runs that count, as of the last look.
+/// The tasks with lost runs that count, and how many, as of the last look.
 #[derive(Debug, Default)]
 struct LastLook {
-    tasks: BTreeSet<TaskId>,
+    tasks: BTreeSet<(TaskId, usize)>,
     next: Millis,
 }
 
@@ -48,6 +49,8 @@ pub struct Roster {
     written: Option<Vec<TaskId>>,
     /// The last start did not stop cleanly.
     follows_crash: bool,
+    /// The tasks that it was running and that have not finished since. `None` once all have.
+    suspects: Option<Vec<TaskId>>,
     careful_jobs: u32,
     closed: bool,
     last_look: LastLook,
@@ -79,6 +82,17 @@ fn losses(cell: &TaskCell) -> impl Iterator<Item = NodeId> {
     lost_runs(cell).map(|(run, _)| run.id.start.node)
 }
 
+/// The starts whose clocks time the wait for a steady node. They lost the rounds that were given back or,
+/// after a planner's retry, runs since then.
+fn wait_began_in(cell: &TaskCell) -> impl Iterator<Item = StartId> {
+    let has_had_round = lost_runs(cell).any(|(_, loss)| loss.retried);
+    let times = move |loss: Failure| match cell.is_retried() {
+        true => has_had_round && loss.counts(),
+        false => loss.retried,
+    };
+    lost_runs(cell).filter(move |&(_, loss)| times(loss)).map(|(run, _)| run.id.start)
+}
+
 pub fn must_run_alone(cell: &TaskCell) -> bool {
     losses(cell).count() >= INNOCENT_LOSSES
 }
@@ -95,22 +109,30 @@ impl WorkMut<'_> {
                 found.extend(tasks.map(|index| (TaskId { plan, index }, fact.clone())));
             }
         }
-        let tasks = found.iter().map(|&(task, _)| task).collect();
+        let tasks = found.iter().map(|(task, fact)| (*task, fact.runs.len())).collect();
         let earlier = std::mem::replace(
             &mut self.work.roster.last_look,
             LastLook { tasks, next: self.cx.now + LOOKING_GAP },
         );
+        for run in found.iter().flat_map(|(_, fact)| &fact.runs) {
+            self.cx.clocks.notice(run.id.start, self.cx.now);
+        }
         let (clocks, now) = (&self.cx.clocks, self.cx.now);
-        let is_ripe = |task: &TaskId, start: StartId| {
+        let uptime = |start| clocks.bound(start, now) - clocks.unheard_for(start, now);
+        let is_ripe = |(task, fact): &(TaskId, TaskCell), start: StartId| {
             let (age, latest) =
                 (clocks.unheard_for(start, now), clocks.last_heard(start.node, now));
-            let has_stood = earlier.tasks.contains(task) || age >= LOOKING_GAP;
+            let has_stood = earlier.tasks.contains(&(*task, fact.runs.len())) || age >= LOOKING_GAP;
             let is_steady = latest.is_none_or(|(latest, silence)| {
-                silence.max(clocks.bound(latest, now) - clocks.unheard_for(latest, now)) >= STEADY
+                // To stay up for no longer than it did with the task shows nothing.
+                let starts = fact.runs.iter().map(|run| run.id.start);
+                let ended = starts.filter(|&it| it.node == latest.node && it != latest);
+                let enough = STEADY.max(2 * ended.map(uptime).min().unwrap_or(0));
+                silence.max(uptime(latest)) >= enough
             });
             has_stood && is_steady || age >= LONGEST_WAIT
         };
-        found.retain(|(task, fact)| fact.runs.iter().all(|run| is_ripe(task, run.id.start)));
+        found.retain(|it| it.1.runs.iter().all(|run| is_ripe(it, run.id.start)));
         for (task, fact) in found {
             self.cx.ledger.add_to_task(task, fact);
         }
@@ -123,26 +145,13 @@ impl WorkMut<'_> {
         if !self.work.roster.follows_crash || self.cx.now >= STEADY {
             return false;
         }
-        let ages = |test: fn(Failure) -> bool| {
-            let runs = lost_runs(cell).filter(move |&(_, loss)| test(loss));
-            runs.map(|(run, _)| self.age_of(run.id.start))
-        };
-        let last_round_ended = ages(|loss| loss.retried).min();
-        let waited = match cell.is_retried() {
-            true => last_round_ended.and(ages(Failure::counts).max()),
-            false => last_round_ended,
-        };
-        waited.is_some_and(|span| span < LONGEST_WAIT)
+        // A clock is unknown once it is old, but also if its start was too short to store it.
+        let known = wait_began_in(cell).filter(|&start| self.cx.clocks.knows(start));
+        let ages = known.map(|start| self.cx.clocks.bound(start, self.cx.now));
+        let waited = if cell.is_retried() { ages.max() } else { ages.min() };
+        wait_began_in(cell).next().is_some()
+            && waited.is_none_or(|span| span < LONGEST_WAIT)
             && !lost_runs(cell).any(|(run, loss)| loss.excused && run.id.start == self.cx.start)
-    }
-
-    /// A clock is forgotten only once it is old. One that is known can read 0 for hours, since starts
-    /// that last a minute write down no time.
-    fn age_of(&self, start: StartId) -> Millis {
-        match self.cx.clocks.knows(start) {
-            true => self.cx.clocks.bound(start, self.cx.now),
-            false => Millis::MAX,
-        }
     }
 
     /// Their wait ends once this node has stayed up, or a peer's clocks show that it has been too long.
@@ -152,17 +161,65 @@ impl WorkMut<'_> {
         }
         self.cx.wake_at(STEADY);
         for task in self.agenda.put_off.clone() {
-            if self.cx.ledger.task(task).is_none_or(|cell| !self.must_put_off(cell)) {
+            let Some(cell) = self.cx.ledger.task(task).filter(|it| self.must_put_off(it)) else {
                 self.review_duties(task.plan, task.alone());
+                continue;
+            };
+            if !wait_began_in(cell).any(|start| self.cx.clocks.knows(start))
+                && let Some(start) = wait_began_in(cell).next()
+            {
+                self.cx.clocks.notice(start, self.cx.now);
             }
         }
     }
 
+    /// The outputs of a process share its losses, or one could fail while a run for another made it.
     pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
         let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.closed) else { return };
         // Any node can go down once, whatever it runs.
         let counts = alone && must_run_alone(cell) && losses(cell).any(|node| node == self.cx.me);
-        self.run_failed(task, run, Failure { excused: !counts, ..Failure::of(Cause::Lost) }, 0);
+        let loss = Failure { excused: !counts, ..Failure::of(Cause::Lost) };
+        self.run_failed(task, run, loss, 0);
+        for other in self.outputs_with(task).into_iter().filter(|&other| other != task) {
+            let verify = self.plans[&task.plan].plan.block(other.index).verify;
+            let cell =
+                self.cx.ledger.task(other).filter(|it| it.needs_run(verify, self.cx.attempts()));
+            if let Some(epoch) = cell.map(|cell| cell.epoch()) {
+                self.cx.ledger.add_to_task(other, TaskCell::run(run, epoch, loss.into()));
+            }
+        }
+    }
+
+    /// Marks this node's losses as by chance, once all that the last start took with it has finished.
+    /// A task that takes its nodes down never does, so several of those do not clear each other.
+    pub(super) fn weigh_last_crash(&mut self) {
+        let Some(suspects) = &mut self.work.roster.suspects else { return };
+        let has_finished = |task: &mut TaskId| {
+            let known = self.plans.get(&task.plan).zip(self.cx.ledger.task(*task));
+            known.is_some_and(|(known, cell)| {
+                cell.closed || !cell.lacks_result(known.plan.block(task.index).verify)
+            })
+        };
+        while suspects.pop_if(has_finished).is_some() {}
+        if self.work.roster.suspects.take_if(|it| it.is_empty()).is_none() {
+            return;
+        }
+        let mut facts = Vec::new();
+        for (plan, known) in self.plans.open() {
+            let cells = self.cx.ledger.tasks(plan, 0..known.plan.task_count());
+            for (tasks, cell) in cells.filter(|(_, cell)| !cell.is_given_up()) {
+                let own = lost_runs(cell).filter(|(run, loss)| {
+                    run.id.start.node == self.cx.me && !loss.excused && !loss.by_chance
+                });
+                for (run, loss) in own {
+                    let marks = Failure { by_chance: true, ..loss }.into();
+                    facts.push((plan, tasks.clone(), TaskCell::run(run.id, 0, marks)));
+                }
+            }
+        }
+        for (plan, tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
+        }
     }
 
     /// Writes down the runs that the last start took with it.
@@ -177,6 +234,7 @@ impl WorkMut<'_> {
 
     /// Takes the list that a start left which did not stop cleanly.
     pub fn load_roster(&mut self, tasks: Vec<TaskId>) {
+        self.work.roster.suspects = Some(tasks.clone());
         (self.work.roster.written, self.work.roster.careful_jobs) = (Some(tasks), CAREFUL_JOBS);
         self.work.roster.follows_crash = true;
     }

@@ -27,6 +27,8 @@ impl Marks {
 
     const FAILED: Self = Self(1 << 6);
     const ON_FINAL_INPUTS: Self = Self(1 << 7);
+    /// Of a lost run, whose inputs do not matter.
+    const BY_CHANCE: Self = Self::ON_FINAL_INPUTS;
     const LOST: Self = Self(1 << 8);
     const NO_ROOM: Self = Self(1 << 9);
     const TOO_LARGE: Self = Self(1 << 10);
@@ -55,7 +57,9 @@ impl Marks {
             return None;
         }
         let (_, cause) = causes.into_iter().find(|&(mark, _)| self.has(mark))?;
-        Some(Failure { cause, excused: self.has(Self::EXCUSED), retried: self.has(Self::RETRIED) })
+        let (excused, retried) = (self.has(Self::EXCUSED), self.has(Self::RETRIED));
+        let by_chance = cause == Cause::Lost && self.has(Self::BY_CHANCE);
+        Some(Failure { cause, excused, retried, by_chance })
     }
 
     /// What is still worth knowing once the task is accepted.
@@ -81,6 +85,8 @@ pub struct Failure {
     pub excused: bool,
     /// The task was given this attempt back.
     pub retried: bool,
+    /// It was lost on a node that has since gone down without the task too.
+    pub by_chance: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +111,7 @@ impl Cause {
 
 impl Failure {
     pub fn of(cause: Cause) -> Self {
-        Self { cause, excused: false, retried: false }
+        Self { cause, excused: false, retried: false, by_chance: false }
     }
 
     /// Whether it uses up one of the task's attempts.
@@ -115,10 +121,11 @@ impl Failure {
 }
 
 impl From<Failure> for Marks {
-    fn from(Failure { cause, excused, retried }: Failure) -> Self {
+    fn from(Failure { cause, excused, retried, by_chance }: Failure) -> Self {
         let cause = match cause {
             Cause::Program => Self::ON_FINAL_INPUTS,
             Cause::ProgramOrInput => Self::NONE,
+            Cause::Lost if by_chance => Self::LOST | Self::BY_CHANCE,
             Cause::Lost => Self::LOST,
             Cause::NoRoom => Self::NO_ROOM,
             Cause::TooLarge => Self::TOO_LARGE,
@@ -186,6 +193,10 @@ mod tests {
         let too_large = Failure { retried: true, ..Failure::of(Cause::TooLarge) };
         assert_eq!(read(64 | 8 | 4 | 1), too_large.into());
         assert_eq!(read(4 | 1), Failure::of(Cause::Program).into());
+        assert_eq!(
+            read(32 | 4 | 1),
+            Failure { by_chance: true, ..Failure::of(Cause::Lost) }.into()
+        );
         assert_eq!(read(16), Marks::PASSED_OVER);
         let unused = |byte| if byte & 1 == 0 { 0 } else { 2 | 128 };
         for byte in (0..=u8::MAX).filter(|&byte| byte & unused(byte) == 0) {
