@@ -18,12 +18,11 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 - **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [a file that a script names](vouch-misses-path-inside-word.md), [a spoilt checkpoint](checkpoint-keeps-rot.md),
   [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [rot in the index of names](rot-in-the-books-index.md), [a twin's bytes in the console](logs-hide-failed-twin.md),
-  [Unicode forms](get-force-merges-names-by-case.md), [a 65th input that loses](released-run-on-losing-input-blocks-task.md), [five differing runs](seeds-that-stall.md), [modes without namespaces](k23-tasks-change-modes.md),
+  [Unicode forms](get-force-merges-names-by-case.md), [modes without namespaces](k23-tasks-change-modes.md),
   [a mount that hangs late](hung-program-mount-stops-node.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [repairs behind full rovers](lost-copy-behind-a-full-rover.md), [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
   [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md), [a large checkpoint's sync](../decisions/passes-over-large-items.md),
   [two false alarms about stores](moved-node-abstains-for-good.md), [a wide result that waits for another plan](unread-plan-blocks-unrelated-reads.md), [the sum of large plans](redo-of-large-plans-fills-memory.md) and [the console](console-misreports.md). Each page has its smaller remainders too.
-- **[The retry that is spent in minutes](seeds-that-stall.md#a-retrial-is-spent-in-three-minutes)** has lost its test. Other changes shifted its seed, and 24 staged cases did not meet it.
 
 These are costs and gaps in the checks:
 
