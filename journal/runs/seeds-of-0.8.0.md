@@ -94,7 +94,7 @@ That is [the known bug](../bugs/sole-host-with-a-stuck-bit.md).
 **2535150054** [gives a task up beside its saved result](../bugs/task-given-up-beside-saved-result.md), as 0.7.0 does.
 
 **2345150020** spends its budget of events. It passes on 0.7.0 and 5a9f84ea in under 30 seconds, and five builds from 1f110ed2 on did not end it in 50. Its rovers entrust packs to each other thousands of times in a few minutes, in a fleet with no lander.
-That looks like [the copy tokens that go round](../bugs/copy-tokens-go-round.md). Whether the new limit on room causes it, or has only shifted the seed, was not traced. It has no test of its own.
+It was [the copy tokens that went round](../bugs/copy-tokens-go-round.md), and is fixed.
 
 These came from other runs.
 

@@ -141,6 +141,11 @@ pub enum Arrived {
 }
 
 impl CopyToken {
+    /// About how often the pack had changed hands when this was taken.
+    pub fn moves(self) -> u32 {
+        self.number / ROUND + self.number % ROUND
+    }
+
     fn dropping(self) -> Arrival {
         Arrival { node: self.node, revision: self.number, state: Arrived::Dropped }
     }

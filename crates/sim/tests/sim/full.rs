@@ -1,8 +1,9 @@
 //! A node with no room neither keeps tasks from the nodes that have some, nor fetches in circles.
 
-use corvid_audit::evidence::Evidence;
+mod resting;
+
 use corvid_core::ids::NodeId;
-use corvid_core::io::{Command, Notice};
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
@@ -282,35 +283,6 @@ fn a_jam_with_a_poor_way_out_is_not_sent_round_and_round() -> Outcome {
     assert!(moved < 4_000 * MB, "{moved}");
     audited(world);
     Ok(())
-}
-
-/// A ring of four rovers has 300 MB of raw data. Two of them meet a lander, which is full. Gives
-/// how many copy tokens they take in the twelfth hour.
-fn tokens_taken_at_rest(storage: &str) -> usize {
-    let script = Script::new().silence("3h").rovers(4, storage);
-    let mut world = script.nodes("lander", 2, "storage = '60 MB'\nslots = 1").start();
-    let nodes = Vec::from_iter(world.scenario().fleet.ids());
-    for (a, b) in [(0, 1), (1, 2), (2, 3), (0, 2), (3, 0), (3, 4), (1, 4), (4, 5)] {
-        world.connect(nodes[a], nodes[b], FAST / 2);
-    }
-    for i in 0..30 {
-        world.put_now(nodes[i % 4], &format!("raw/{i}"), 10 * MB).unwrap();
-        world.run_for(MINUTE).unwrap();
-    }
-    world.run_until(11 * HOUR).unwrap();
-    world.take_evidence();
-    world.run_for(HOUR).unwrap();
-    let evidence = world.take_evidence();
-    audited(world);
-    evidence.iter().filter(|it| matches!(it.2, Evidence::Told(Notice::Keeps { .. }))).count()
-}
-
-/// A known issue. No payload moves, since the rovers have the packs already.
-#[test]
-#[should_panic(expected = "tokens go round")]
-fn copy_tokens_come_to_rest_on_cramped_rovers_while_the_landers_are_full() {
-    assert_eq!(tokens_taken_at_rest("64 GB"), 0);
-    assert_eq!(tokens_taken_at_rest("300 MB"), 0, "tokens go round");
 }
 
 #[test]
