@@ -363,6 +363,9 @@ fn about_task(
             "is left to other nodes while {} is short of links, since its priority is below 9{held}",
             who(node, rover)
         ),
+        Wait::EndOfCut => format!(
+            "waits for the cut to end, since this rover keeps its room for raw data and its priority is below 9{held}"
+        ),
         Wait::LargerNode { needed_bytes, most_bytes } => format!(
             "cannot fit on any node that may run it: its inputs take {}, and \
              the largest holds {}{held}",

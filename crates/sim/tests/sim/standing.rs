@@ -6,6 +6,7 @@ mod timing;
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order};
+use corvid_core::node::inspect::Wait;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_formats::{Source, parse_plan};
@@ -114,6 +115,10 @@ fn the_results_of_repeats_cost_a_rover_no_frame_in_a_storm() -> Outcome {
         for i in 0..10 {
             world.put_now(rover, &format!("raw/{sol}/{i}"), 10 * MB)?;
             world.run_for(10 * MINUTE)?;
+        }
+        if sol == 2 {
+            let view = world.node(rover).ok_or("it is down")?.inspect(0);
+            assert_eq!(view.producer("mesh/2/9").map(|it| view.wait(it)), Some(Wait::EndOfCut));
         }
     }
     assert_eq!(world.audit().runners("alert/4/9"), [rover]);

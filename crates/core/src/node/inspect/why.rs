@@ -63,6 +63,8 @@ pub enum Wait {
     Room,
     /// A longer runway on this rover, which may be another node, or a node that takes it over.
     Runway(NodeId),
+    /// The end of a cut that this rover's disk may not outlast.
+    EndOfCut,
     /// A larger node: its inputs alone take more than any that may run it holds.
     LargerNode {
         needed_bytes: u64,
@@ -146,6 +148,7 @@ impl Inspector<'_> {
                     Wait::Program(hosts)
                 }
                 Wait::Slot if self.puts_off(self.node.cx.me, task) => Wait::Runway(self.node.cx.me),
+                Wait::Slot if self.waits_out_cut(task) => Wait::EndOfCut,
                 Wait::Holder
                     if let Some(holder) = cell.holder().filter(|&it| self.puts_off(it, task)) =>
                 {
@@ -253,19 +256,29 @@ impl Inspector<'_> {
 
     /// Whether that node leaves the task to others, by what it last told of its runway.
     fn puts_off(&self, node: NodeId, task: TaskId) -> bool {
-        let (cx, known) = (&self.node.cx, &self.node.plans[&task.plan]);
+        let cx = &self.node.cx;
+        let is_tied = cx.is_tied(self.node.plans[&task.plan].plan.block(task.index));
+        cx.fleet.contains(node)
+            && self.report(node).is_short_of_links
+            && may_be_put_off(&cx.fleet, self.mission_time(), self.urgency_of(task), is_tied)
+    }
+
+    fn waits_out_cut(&self, task: TaskId) -> bool {
+        let policy = self.node.cx.policy.borrow();
+        policy.waits_out_cut(&self.node.summary().view(), self.urgency_of(task))
+    }
+
+    fn urgency_of(&self, task: TaskId) -> Urgency {
+        let known = &self.node.plans[&task.plan];
         let block = known.plan.block(task.index);
         let lent = pieces(&known.loans, task.index..task.index + 1).next().and_then(|it| it.1);
         let priority = self.cell(task).and_then(|cell| cell.orders.as_ref()?.priority);
         let priority = priority.map_or(block.priority, |(_, priority)| priority);
-        let urgency = Urgency {
+        Urgency {
             due: due(&known.header, block, self.cell(task)),
             priority: lent.map_or(priority, |lent| lent.priority.max(priority)),
             home: known.home,
-        };
-        cx.fleet.contains(node)
-            && self.report(node).is_short_of_links
-            && may_be_put_off(&cx.fleet, self.mission_time(), urgency, cx.is_tied(block))
+        }
     }
 
     pub fn hold(&self, dataset: &Dataset) -> Hold {
