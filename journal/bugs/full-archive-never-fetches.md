@@ -7,7 +7,11 @@ Cause: crates/core/src/node/storage/room.rs, `kept_for_requests` (read). The arc
 By reading, `keeping.rs` gives an archive no way to hand a token down to a relay or a lander. It loses one only when those relieve each other.
 So the script's fetch came in 1 of 4 runs while they had room, and with landers of 140 MB the map was not saved in 4 of 4. The script now has landers of 150 MB, waits until the archive is too full for the map, and uses up the others' room. It then showed the bug in 8 of 8 runs.
 
-**Test.** Two tests in crates/sim/tests/sim/full_archive.rs are expected to fail. In one the landers are nearly full. In the other they have room, but the archive meets only one of them.
+**Fixed, if the landers have room.** An archive that meets only one lander had nobody to ask, since that lander is the other keeper. It now says that it is crowded out, and the lander passes those packs on to another, as it does for a full lander.
+`an_archive_gets_a_large_map_from_the_only_lander_that_it_meets` was expected to fail.
+
+**Still open,** with `known_issue_an_archive_gets_a_large_map_from_nearly_full_landers`. By count, two copies of its data take 3,960 of the fleet's 4,100 MB for guests, and the archive must clear 160 MB.
+So handing tokens on cannot be enough. Some node would have to lend its reserve, until the map's token on the archive frees a lander's copy.
 
 **The attempt** is commit dd568105. An archive that had turned a wanted pack away asked relays and landers to take the tokens of just enough packs, and kept that room free while the request stood.
 It cleared at most half its disk, and used at most half of the eighth that a relay keeps for an archive's repairs.

@@ -17,4 +17,8 @@ Seed 29 with the shifted timing failed before, and passed with the first form. I
 **Cost.** A copy that a full rover already has still takes a token at once, since that is the quickest repair. So the rover must remember which pack came only to pass, and a restart forgets that.
 The pack is then saved there, in the reserve. That is at most one pack a restart, and no pack passes once half of the reserve is taken.
 
-**What is left,** by the code. Data does not pass while its other keeper is only silent, and neither retired nor wiped. Nor does a pack of over a twentieth of the middle rover's disk, or a repair that must cross two full rovers in a row.
+**Two full rovers, and a silent keeper.** Data did not pass either, since a rover knew only its neighbours' room, and only a keeper that was retired or wiped counted as lost.
+A full rover now tells its neighbours which nodes with room it leads to, and a silent keeper counts too. It names the nodes, or a repair would set out towards the room of its own keeper.
+`it_is_repaired_across_any_number_of_full_rovers` and `it_is_repaired_though_its_other_keeper_is_only_silent` failed before.
+
+**What is left.** A pack that is larger than [the passage](../decisions/the-passage.md) does not cross.

@@ -10,15 +10,15 @@ The swarm's check expects it to keep only a twentieth.
 
 **Cost.** Such a relay has less room for fetches that cross it.
 
-**Open, with an archive.** The relay cannot delete a second copy until two other nodes keep it, which may be never. If it gave all its room away, nothing could cross it again, and the archive's copies could repair no loss on the surface.
-While the archive is away, the relay cannot tell that future from one in which the room is never needed. So some room must stay closed, though the three eighths are a choice: one is for those repairs, and two for results and fetches.
-`known_issue_it_does_so_while_an_archive_is_out_of_reach` is expected to fail.
+**With an archive.** The relay cannot delete a second copy until two other nodes keep it. If it gave all its room away, nothing could cross it again, so it kept three eighths even while the archive was away.
 
 **A failed attempt.** The room was opened, as in a fleet with no archive, while no archive had been heard of within the `silence`. That test then passed.
 But once the archive came, a map of 30 MB did not cross the relay in 96 hours. `a_fetch_crosses_a_relay_that_took_second_copies_while_the_archive_was_away` showed that, so the change was not kept.
 
-**Also open.** With the room kept, a map of 60 MB whose only copy is on the archive does not cross that relay either. By reading, unsaved data cannot cross as cache, and so must fit in the archive's eighth.
-`known_issue_so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay` is expected to fail.
+A second reading then found the limit right. With the room kept, a map of 60 MB whose only copy was on the archive did not cross that relay either, since it had to fit in the archive's eighth.
 
-**A second reading** finds the limit right. A second copy on the relay cannot be deleted before the archive has one, so room that is given away is gone for as long as the archive is. The data that is turned away
-is still on its rover, and is truly shown as unsaved. With the reserve spent, a lost lander could not be repaired and no result could cross. A setting would only move the line, as more `storage` does.
+**The same attempt, with [the passage](../decisions/the-passage.md).** Unsaved data now crosses a relay without a token, and a relay that turns a fetch away passes tokens back. Once the archive is there, it and the rover can be the two keepers.
+So the room is opened while every archive is silent. `it_does_so_while_an_archive_is_out_of_reach` and `so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay` were expected to fail.
+
+**Cost.** After such a silence, a fetch or a repair from the archive of over a twentieth of the relay waits until some node on the surface has room for the relay's copies. Saving raw data comes first.
+While an archive is heard of, the three eighths stay closed.

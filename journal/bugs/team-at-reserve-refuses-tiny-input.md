@@ -13,4 +13,7 @@ A limit by the free room alone needs no count, but refuses all once the rover's 
 
 **Test.** `slight_inputs_reach_a_rover_that_is_into_its_reserve_but_their_sum_is_bounded`, in which none came before.
 
-**Left.** A task still waits if each of two rovers at their reserves has an unsaved input of over a 2,560th of the other's disk. Raw data comes first there. `an_input_that_was_turned_away_comes_once_it_is_saved` shows the wait and its end.
+**Larger inputs** now lie in [the passage](../decisions/the-passage.md), where they and results count against one share. `unsaved_inputs_and_results_share_the_room_beside_the_two_days` failed before.
+The first test's bound rose with that, from a 160th of the disk to a 32nd. So it now offers four times as much, and also checks that the two days are left.
+
+**Left.** A task still waits if each of two rovers at their reserves has an unsaved input of over a 40th of the other's disk. Raw data comes first there. `an_input_that_was_turned_away_comes_once_it_is_saved` shows the wait and its end.

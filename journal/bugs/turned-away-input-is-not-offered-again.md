@@ -17,6 +17,6 @@
 
 **Wrong guesses.** The changes to further copies and to sharing queues were suspected too.
 
-**Left.** Under the limit, each of the drill's twelve rovers can keep one map beside its own, so the ring has no place to spare. If both neighbours of a maker take other maps first, its map stays unsaved and its readers go to it.
-In seeds 2 to 7, the rovers lack 13, 14, 12, 0, 4 and 1 of the 144 copies, and lacked none before the limit. In seeds 2 to 4 a map is on one disk when the storm begins, as `every_map_is_saved_in_a_ring_with_no_place_to_spare` shows.
-A third map would fit in the share for results, [which would then take room from the two days](team-at-reserve-refuses-tiny-input.md).
+**A ring with no place to spare.** Under the limit, each of the drill's twelve rovers can keep one map beside its own. If both neighbours of a maker took other maps first, its map stayed unsaved.
+It now goes on through [their passages](../decisions/the-passage.md) to the rover that has a place left. In seeds 2 to 7, the rovers lacked 13, 14, 12, 0, 4 and 1 of the 144 copies, and now lack 3, 0, 1, 0, 0 and 0.
+`every_map_is_saved_in_a_ring_with_no_place_to_spare` was expected to fail.

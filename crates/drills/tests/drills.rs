@@ -82,6 +82,14 @@ fn a_storm_leaves_two_copies_and_refuses_no_raw_data() -> Result<()> {
 }
 
 #[test]
+fn every_map_is_saved_in_a_ring_with_no_place_to_spare() {
+    for seed in 2..=7 {
+        let outcome = Storm { seed, rovers: 12, together: false }.play("escrow").unwrap();
+        assert!(outcome.fewest_copies >= 2, "a map is on one disk");
+    }
+}
+
+#[test]
 fn the_default_cache_misses_least_on_skewed_reads() -> Result<()> {
     let reads = SkewedReads { seed: 1, rovers: 3, hours: 48, skew: 1.0, fashion: None };
     let misses = |policy| reads.play(policy).map(|outcome| outcome.misses);
@@ -92,15 +100,6 @@ fn the_default_cache_misses_least_on_skewed_reads() -> Result<()> {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a map is on one disk")]
-    fn every_map_is_saved_in_a_ring_with_no_place_to_spare() {
-        for seed in 2..=7 {
-            let outcome = Storm { seed, rovers: 12, together: false }.play("escrow").unwrap();
-            assert!(outcome.fewest_copies >= 2, "a map is on one disk");
-        }
-    }
 
     #[test]
     #[should_panic(expected = "hours of work are repeated")]

@@ -20,6 +20,8 @@ pub struct Cargo<'a> {
     pub sound: bool,
     /// It is short of a copy, or drains from a full node, so it may take room that is kept for results.
     pub repair: bool,
+    /// It is short of a copy, and only crosses this node.
+    pub passing: bool,
     /// The room of its other keeper, if that is a lander or archive like this node, in reach and nearly full.
     pub cramped_room: Option<u64>,
     /// It is on its way to another peer, or is unsaved and about to go to its destination.

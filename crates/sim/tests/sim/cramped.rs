@@ -257,8 +257,7 @@ fn runs_beyond_a_small_lander(datasets: u32) -> bool {
 
 /// As in seed 2301960306.
 #[test]
-#[should_panic(expected = "the input does not cross")]
-fn known_issue_an_input_crosses_a_full_lander_whose_neighbours_have_room() {
+fn an_input_crosses_a_full_lander_whose_neighbours_have_room() {
     assert!(runs_beyond_a_small_lander(10));
     assert!(runs_beyond_a_small_lander(70), "the input does not cross");
 }

@@ -58,7 +58,6 @@ fn known_issue_an_archive_gets_a_large_map_from_nearly_full_landers() {
 }
 
 #[test]
-#[should_panic(expected = "the map did not come")]
-fn known_issue_an_archive_gets_a_large_map_from_the_only_lander_that_it_meets() {
-    fetch(0, &[["lander-1", "archive-1"]]).unwrap();
+fn an_archive_gets_a_large_map_from_the_only_lander_that_it_meets() -> Outcome {
+    fetch(0, &[["lander-1", "archive-1"]])
 }

@@ -3,6 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -156,7 +157,7 @@ fn an_input_that_was_turned_away_comes_once_it_is_saved() -> Outcome {
 fn slight_inputs_reach_a_rover_that_is_into_its_reserve_but_their_sum_is_bounded() -> Outcome {
     let (mut world, [rover, mate, _]) = beside_a_mate(Errand::SecondCopy, false, 2);
     world.put_now(rover, "new/frame", 300 * MB)?;
-    let names = Vec::from_iter((0..100).map(|i| format!("table/{i}")));
+    let names = Vec::from_iter((0..400).map(|i| format!("table/{i}")));
     for name in &names {
         world.put_now(mate, name, MB)?;
         world.run_for(MINUTE)?;
@@ -165,8 +166,42 @@ fn slight_inputs_reach_a_rover_that_is_into_its_reserve_but_their_sum_is_bounded
     world.run_for(HOUR)?;
     let node = world.node(rover).ok_or("it is down")?;
     let came = names.iter().filter(|name| node.locate(name).is_some()).count();
-    // The overdraft is a 160th of the disk.
-    assert!((1..=40).contains(&came), "{came} came");
+    // They have half the share for results, which is a 40th of the disk, and an overdraft of a 160th.
+    assert!((1..=200).contains(&came), "{came} came");
+    // The last frame has taken 152 MB of the two days.
+    assert!(megabytes_taken(&mut world, rover) + 152 >= TWO_DAYS_MB);
     audited(world);
     Ok(())
+}
+
+/// The rover has frames up to its reserve, and its tasks read a mate's unsaved frames of this size.
+fn team_at_its_reserve(megabytes: u64, output_size: &str) -> (Simulation, NodeId) {
+    let plan = bulky(40, output_size) + "inputs = ['frame/{i}']\nnodes = ['rover-1']";
+    let mut world =
+        Script::new().nodes("rover", 2, ROVER).landers(1).submit("rover-1", &plan).start();
+    let [rover, mate] = world.ids(["rover-1", "rover-2"]);
+    (0..44).for_each(|i| world.put_now(rover, &format!("old/{i}"), 101 * MB).unwrap());
+    (1..=40).for_each(|i| world.put_now(mate, &format!("frame/{i}"), megabytes * MB).unwrap());
+    world.connect(rover, mate, FAST);
+    world.run_for(6 * HOUR).unwrap();
+    (world, rover)
+}
+
+#[test]
+fn unsaved_inputs_and_results_share_the_room_beside_the_two_days() {
+    for (megabytes, output_size) in [(100, "1 kB"), (100, "60 MB"), (10, "20 MB")] {
+        for restarts in [false, true] {
+            let (mut world, rover) = team_at_its_reserve(megabytes, output_size);
+            let node = world.node(rover).unwrap();
+            let has_run = (1..=40).any(|i| node.locate(&format!("m/{i}")).is_some());
+            assert!(has_run, "no input of {megabytes} MB came");
+            if restarts {
+                world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+                world.run_for(6 * HOUR).unwrap();
+            }
+            let taken = megabytes_taken(&mut world, rover);
+            assert!(taken >= TWO_DAYS_MB, "{taken} MB beside {megabytes} MB, {output_size}");
+            audited(world);
+        }
+    }
 }

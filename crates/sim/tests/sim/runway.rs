@@ -174,9 +174,8 @@ fn nor_do_they_after_six_days() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "work is put off")]
-fn known_issue_nor_do_they_if_a_plan_begins_late() {
-    work_goes_on_beside_full_landers(Script::new(), 75, true).unwrap();
+fn nor_do_they_if_a_plan_begins_late() -> Outcome {
+    work_goes_on_beside_full_landers(Script::new(), 75, true)
 }
 
 /// The rovers have no room for frames from round 40 on.
@@ -192,7 +191,8 @@ fn work_goes_on_beside_full_landers(script: Script, rounds: u32, has_late_plan: 
         assert_eq!(team.report(team.rovers[0]).runway, None, "work is put off in round {round}");
         assert!(round < 39 || team.world.audit().was_saved("mesh/38/0/0"));
     }
-    assert_eq!(team.world.audit().was_saved("late/38/0/0"), has_late_plan);
+    // The two plans' results are twice what the landers keep room for, so not all can be saved.
+    assert_eq!(team.world.audit().runners("late/38/0/0").len(), usize::from(has_late_plan));
     audited(team.world);
     Ok(())
 }

@@ -191,8 +191,7 @@ fn a_rover_saves_all_that_would_fit_on_its_only_relay() {
 }
 
 #[test]
-#[should_panic(expected = "is not saved")]
-fn known_issue_it_does_so_while_an_archive_is_out_of_reach() {
+fn it_does_so_while_an_archive_is_out_of_reach() {
     save_on_a_relay(Script::new().nodes("archive", 1, "storage = '1 TB'"), 28);
 }
 
@@ -203,8 +202,7 @@ fn a_fetch_crosses_a_relay_that_took_second_copies_while_the_archive_was_away() 
 }
 
 #[test]
-#[should_panic(expected = "the map does not cross the relay")]
-fn known_issue_so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay() {
+fn so_does_a_fetch_of_unsaved_data_of_over_an_eighth_of_the_relay() {
     fetch_across_a_relay(60 * MB).unwrap();
 }
 

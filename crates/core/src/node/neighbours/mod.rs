@@ -11,6 +11,7 @@ mod scans;
 mod send_queue;
 mod shipments;
 mod watch;
+mod way_onward;
 mod window;
 
 use std::collections::BTreeMap;
@@ -21,15 +22,14 @@ pub use self::ration::{ROUND, SHARE};
 use self::scans::Scans;
 pub use self::send_queue::SendQueue;
 pub use self::shipments::{ENTRY_BYTES, MOST_SHIPMENTS, Past, Progress, Shipment};
+use self::way_onward::WayOnward;
 use super::context::Context;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId, TaskId};
 use crate::ledger::clocks::Beacon;
-use crate::policy::Load;
+use crate::policy::{Figure, Load};
 use crate::time::{Millis, SECOND};
 
-/// A neighbour has ample room if it offers guests one part in this many of this node's disk.
-const AMPLE_SHARE: u64 = 20;
 /// A clock is told again once its news proves this much older than was told, as after a time off.
 const CLOCK_LAG_S: i64 = 3_600;
 /// A transfer is left to one peer for this many times as long as another would need for it, and a
@@ -52,25 +52,7 @@ pub struct Neighbours {
     pub is_home: bool,
 }
 
-/// When each neighbour last told of ample room, on the local clock.
-#[derive(Default)]
-pub struct WayOnward(BTreeMap<NodeId, Millis>);
-
-impl WayOnward {
-    pub fn hear(&mut self, cx: &Context, from: NodeId, room_bytes: u64) {
-        if room_bytes >= cx.spec().storage_bytes / AMPLE_SHARE {
-            self.0.insert(from, cx.now);
-        }
-    }
-}
-
 impl Neighbours {
-    /// The neighbours that are likely to take a pack that only passes. A team that is full and cut off has none.
-    pub fn ways_onward(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        let told = self.way_onward.0.iter();
-        told.filter(|&(_, at)| cx.now - at < cx.fleet.silence / 2).map(|(&node, _)| node)
-    }
-
     /// How long these bytes are left to another peer before `peer` is turned to.
     pub fn patience(&self, peer: NodeId, bytes: u64) -> Millis {
         let Some(Peer { send_queue, .. }) = self.peers.get(&peer) else { return Millis::MAX };
@@ -83,14 +65,19 @@ impl Neighbours {
         sending.saturating_add(receipt).saturating_mul(PATIENCE).saturating_add(SECOND)
     }
 
-    /// The room of a peer, if it is a lander or archive like this node, and nearly full.
+    /// The room of a peer, if it is a lander or archive like this node and nearly full, or an archive that
+    /// needs its room for what it has asked for.
     pub fn cramped_room(&self, cx: &Context, peer: NodeId) -> Option<u64> {
         let role = cx.spec().role;
-        if role == Role::Rover || cx.fleet.role(peer) != role || cx.fleet.is_relay(peer) {
+        if role == Role::Rover || cx.fleet.role(peer) < role || cx.fleet.is_relay(peer) {
             return None;
         }
-        let room = self.receiver(peer)?.load.as_ref()?.room_bytes;
-        (room < cx.fleet.node(peer).storage_bytes / CRAMPED_SHARE).then_some(room)
+        let load = self.receiver(peer)?.load.as_ref()?;
+        let is_cramped = match cx.fleet.role(peer) == role {
+            true => load.room_bytes < cx.fleet.node(peer).storage_bytes / CRAMPED_SHARE,
+            false => load.figures.get(Figure::CrowdedOut).is_some(),
+        };
+        is_cramped.then_some(load.room_bytes)
     }
 }
 

@@ -18,13 +18,13 @@ pub struct Totals {
     pub bytes: u64,
     /// What no room has been cleared for.
     pub promised: u64,
-    /// The bytes of those that a peer is sending, the part of them that is cache, and how many only pass.
+    /// The bytes of those that a peer is sending, and the parts of them that are cache and that only pass.
     pub fetching: u64,
     pub caching: u64,
     pub passing: u64,
     /// The part of them that is results which will not make way once they are here.
     pub staying_results: u64,
-    /// The part that is not cache, and will make way all the same.
+    /// The part that is neither of those, and will make way all the same.
     pub yielding: u64,
 }
 
@@ -35,8 +35,9 @@ impl Totals {
         if it.from.is_some() {
             self.fetching = by(self.fetching, it.bytes);
             self.caching = by(self.caching, if it.is_cache { it.bytes } else { 0 });
-            self.passing = by(self.passing, it.is_passing.into());
-            self.yielding = by(self.yielding, if it.stays || it.is_cache { 0 } else { it.bytes });
+            self.passing = by(self.passing, if it.is_passing { it.bytes } else { 0 });
+            let yields = !it.stays && !it.is_cache && !it.is_passing;
+            self.yielding = by(self.yielding, if yields { it.bytes } else { 0 });
             let is_counted = it.stays && it.manifest.label.is_results();
             self.staying_results = by(self.staying_results, if is_counted { it.bytes } else { 0 });
         }

@@ -1,9 +1,11 @@
 //! Acting on copy tokens: taking and retracting them, and knowing which packs must still travel.
 
+mod passage;
 pub mod thirds;
 
 use std::collections::BTreeSet;
 
+use self::passage::Passage;
 use self::thirds::Thirds;
 use super::{Storage, StorageMut};
 use crate::fleet::{Fleet, Role};
@@ -31,10 +33,7 @@ pub struct Custody {
     pub outbound: BTreeSet<PackId>,
     /// Packs that hold an input of many open tasks.
     pub popular: BTreeSet<PackId>,
-    /// Packs that [cross](Self::is_crossed_by) this node, and for which this node has taken no token.
-    pub passing: BTreeSet<PackId>,
-    /// Those of them that two other nodes have come to keep since the last poll.
-    passed: Vec<PackId>,
+    pub passage: Passage,
     pub spare_bytes: u64,
     /// What is spare only for raw data.
     pub stranded_bytes: u64,
@@ -52,8 +51,7 @@ impl Custody {
 
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
-            passing: BTreeSet::new(),
-            passed: Vec::new(),
+            passage: Passage::default(),
             spare_bytes: 0,
             stranded_bytes: 0,
             undrained_bytes: 0,
@@ -68,12 +66,6 @@ impl Custody {
         let (first, second) = (roles.next(), roles.next());
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
             && (self.stations < 2 || !cell.keepers().any(|keeper| fleet.is_relay(keeper)))
-    }
-
-    /// Whether a pack that lacks a keeper may be here without a token. If it was saved, it must have
-    /// come for that. Any other copy of it is the quickest repair.
-    fn is_crossed_by(&self, pack: PackId, cell: &PackCell) -> bool {
-        !cell.was_saved() || !cell.saved() && self.passing.contains(&pack)
     }
 
     pub fn highest_role(&self) -> Role {
@@ -160,7 +152,7 @@ impl StorageMut<'_> {
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
-        self.storage.custody.passing.remove(&pack);
+        self.storage.custody.passage.remove(pack);
         self.storage.releases.reclaimable.remove(pack);
         if self.storage.releases.last_held.remove(&pack).is_some() {
             self.cx.write(Write::Delete(RecordKey::LastHeld(pack)));
@@ -188,6 +180,7 @@ impl StorageMut<'_> {
         };
         let manifest = stored.manifest.clone();
         let cell = self.speak_for(&manifest, take_token);
+        self.review_passage(&manifest, &cell);
         let awaited =
             self.storage.bound_for(self.cx, &manifest).iter().any(|&node| cell.awaited_by(node));
 
@@ -207,11 +200,6 @@ impl StorageMut<'_> {
 
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
         custody.thirds.note(self.cx, pack, Some(&cell), releases.reclaimable.contains(pack));
-        if custody.is_crossed_by(pack, &cell) && !cell.kept_by(me) {
-            custody.passing.insert(pack);
-        } else if custody.passing.remove(&pack) && !manifest.label.is_results() {
-            custody.passed.push(pack);
-        }
         let drained = custody.is_drained(&self.cx.fleet, &cell);
         let role = self.cx.fleet.role(me);
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
@@ -255,29 +243,6 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Deletes what has crossed this rover by its reserve. Left as cache, it would take tokens once a
-    /// keeper is overdue, and so fill the reserve just as a cut begins.
-    pub fn drop_passed_packs(&mut self) {
-        let mut packs = std::mem::take(&mut self.storage.custody.passed);
-        packs.retain(|&pack| {
-            self.cx.spec().role == Role::Rover
-                && !self.has_room_to_keep(pack)
-                && self.requests.wanters(pack).is_empty()
-        });
-        self.evict_unused(0, packs);
-    }
-
-    /// Whether this is a rover, and the pack has only one keeper, which is another node.
-    /// A repair would block the passage for good if the only neighbour with room were that keeper.
-    pub(super) fn may_pass(&self, pack: PackId) -> bool {
-        let is_there = |node| node != self.cx.me && !self.cx.is_retired(node);
-        let leads_on = |cell: &PackCell| {
-            !cell.was_saved() || self.neighbours.ways_onward(self.cx).any(|it| !cell.kept_by(it))
-        };
-        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.saved() && leads_on(cell));
-        self.cx.spec().role == Role::Rover && cell.is_some_and(|it| it.keepers().any(is_there))
-    }
-
     /// Takes a token and reports the pack's arrival, as far as either is called for.
     fn speak_for(&mut self, manifest: &Manifest, take_token: bool) -> Shared<PackCell> {
         let me = self.cx.me;
@@ -303,16 +268,10 @@ impl StorageMut<'_> {
         let drained_past = is_secure
             && !relieves
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
-        let is_passing = !manifest.label.is_results()
-            && self.may_pass(manifest.id)
-            && self.storage.custody.is_crossed_by(manifest.id, &cell)
-            && self.wanted_names(manifest).next().is_none()
-            // A start has yet to count what else is on its disk.
-            && !(self.cx.has_recovered() && self.has_room_to_keep(manifest.id));
         // A keeper that is only overdue is no reason to fill the room for frames with what could go.
         let makes_way = self.cx.spec().role == Role::Rover && self.cx.suspects.lets_go(&cell, me);
         let is_called = calls(&cell)
-            && !is_passing
+            && !self.only_passes(manifest, &cell)
             && (!is_secure && !makes_way || self.has_room_to_keep(manifest.id));
         if is_called || take_token && !cell.kept_by(me) && !drained_past {
             // Several landers may relieve a relay at once. If their tokens tied with the archive's, two

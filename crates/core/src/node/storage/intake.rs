@@ -145,10 +145,11 @@ impl StorageMut<'_> {
         let room = |tenant| self.storage.room_for(self.cx, tenant);
         let tenant = match self.tenant(&manifest, custody) {
             Tenant::Guest if self.shares_reserve_with(peer) => Tenant::Overflow,
-            Tenant::Guest if repair && bytes > room(Tenant::Repair) && self.may_pass(pack) => {
-                Tenant::Passing
+            Tenant::Guest => {
+                let kept = if repair { Tenant::Repair } else { Tenant::Guest };
+                let passage = (bytes > room(kept)).then(|| self.passage_for(&manifest, repair));
+                passage.flatten().unwrap_or(kept)
             }
-            Tenant::Guest if repair => Tenant::Repair,
             it @ Tenant::GuestResult if repair && room(Tenant::Repair) > room(it) => Tenant::Repair,
             tenant => tenant,
         };
@@ -170,7 +171,12 @@ impl StorageMut<'_> {
             (custody || !self.could_make_way(pack), manifest.label.is_results());
         let to_keep = self.storage.room_to_keep(self.cx, tenant, is_results);
         // What this node asks for is its second copy if it has no other, and so takes a guest's room.
-        let cannot_stay = tenant == Tenant::Asked && stays && bytes > to_keep;
+        let cannot_keep = tenant == Tenant::Asked && stays && bytes > to_keep;
+        let is_passing = matches!(tenant, Tenant::Passing | Tenant::Requested)
+            || cannot_keep
+                && !is_results
+                && self.passage_for(&manifest, false).is_some_and(|it| bytes <= room(it));
+        let cannot_stay = cannot_keep && !is_passing;
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
             _ if cannot_stay => self.note_shortage(bytes, tenant, Err(to_keep)),
             true => self.make_room_to_announce(bytes, tenant),
@@ -179,7 +185,10 @@ impl StorageMut<'_> {
             false if self.is_unsaved_guest(pack, tenant) => self.make_room_to_save(bytes, tenant),
             false => self.make_room(bytes, tenant),
         };
-        if room.is_err() {
+        if let Err(free_bytes) = room {
+            if !tenant.is_own() && self.is_requested(&manifest) {
+                self.note_blockage(bytes, free_bytes);
+            }
             if has_a_turn {
                 self.keep_waiting(source, manifest.clone());
             }
@@ -201,7 +210,7 @@ impl StorageMut<'_> {
         if partial.is_none() {
             if stays && is_results {
                 self.storage.note_output(self.cx, bytes);
-            } else if stays && tenant == Tenant::Asked {
+            } else if stays && tenant == Tenant::Asked && !is_passing {
                 self.storage.note_input(self.cx, bytes);
             }
             self.cx.write(Write::Put(Record::Partial(manifest.clone())));
@@ -216,9 +225,9 @@ impl StorageMut<'_> {
             to_come,
             promised,
             from,
-            custody: custody && tenant != Tenant::Passing,
+            custody: custody && !is_passing,
             is_cache,
-            is_passing: tenant == Tenant::Passing,
+            is_passing,
             stays,
             is_urgent,
             since: self.cx.now,
@@ -235,7 +244,8 @@ impl StorageMut<'_> {
     }
 
     fn is_unsaved_guest(&self, pack: PackId, tenant: Tenant) -> bool {
-        matches!(tenant, Tenant::Guest | Tenant::GuestResult | Tenant::Overflow | Tenant::Passing)
+        use Tenant::{Guest, GuestResult, Overflow, Passing, Requested};
+        matches!(tenant, Guest | GuestResult | Overflow | Passing | Requested)
             && !self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.is_saved(cell))
     }
 
@@ -346,7 +356,7 @@ impl StorageMut<'_> {
             return;
         };
         if is_passing {
-            self.storage.custody.passing.insert(pack);
+            self.storage.custody.passage.insert(pack, self.cx.full_size(manifest.size()));
         }
         self.cx.write(Write::Delete(RecordKey::Partial(pack)));
         self.cx.write(Write::Put(Record::Pack(manifest.clone())));

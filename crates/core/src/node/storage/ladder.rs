@@ -69,9 +69,8 @@ impl Tenant {
     /// The dearest thing that it may displace. Raw data cannot be had again, so all makes way for it.
     pub(super) fn top(self) -> Rung {
         match self {
-            Self::Guest | Self::GuestResult | Self::Overflow | Self::Passing | Self::Cache => {
-                Rung::Parts
-            }
+            Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => Rung::Parts,
+            Self::Passing | Self::Requested => Rung::Parts,
             Self::Repair | Self::Repeat | Self::Asked => Rung::Needed,
             Self::Output => Rung::Pinned,
             Self::Instrument => Rung::Unoffered,

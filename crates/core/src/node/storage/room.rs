@@ -47,6 +47,8 @@ pub struct Disk {
     /// The same, of unsaved raw data that this node has asked for.
     borrowed_bytes: u64,
     shortages: Shortages,
+    /// The same, of packs that other nodes ask for.
+    blockages: Shortages,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
 }
@@ -65,8 +67,10 @@ pub enum Tenant {
     /// A guest that is short of a copy, or drains from a node that needs the room.
     Repair,
     /// Raw data that has one keeper, and only crosses this rover, which has no room to keep it. It takes
-    /// no token here, so it can go once the next node has it. There is one such pack at a time.
+    /// no token here, so it can go once the next node has it.
     Passing,
+    /// The same on any node, of unsaved data that some node asks for. It leaves room for results.
+    Requested,
     /// A put here of what two other nodes are known to keep.
     Repeat,
     /// A dataset that this node has asked for.
@@ -173,6 +177,14 @@ impl Storage {
         self.capacity_for(cx, tenant).saturating_sub(stuck + self.reserve(cx))
     }
 
+    /// Whether the reserve would be free without these `passing` bytes, and those that are arriving to pass.
+    pub(super) fn leaves_reserve_but_for(&self, cx: &Context, passing: u64) -> bool {
+        let totals = self.incoming.totals();
+        let stuck = self.stuck_bytes(Tenant::Guest);
+        stuck.saturating_sub(passing + totals.passing + totals.yielding) + self.reserve(cx)
+            <= self.capacity(cx)
+    }
+
     /// The room that is kept for this node's own instrument and outputs.
     pub(super) fn reserve(&self, cx: &Context) -> u64 {
         let (spec, storage) = (cx.spec(), self.disk_bytes(cx));
@@ -199,10 +211,13 @@ impl Storage {
     /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
     /// No room would help one that is larger than the disk.
     fn awaited_room(&self, cx: &Context) -> u64 {
-        let refused = self.disk.shortages.recent(cx.now).map(|it| it.needed_bytes);
-        let refused = refused.filter(|&bytes| bytes < self.capacity(cx)).unwrap_or(0);
-        let bytes = self.disk.awaited_bytes.max(refused.saturating_mul(LIKE_PACKS));
-        bytes.min(self.capacity(cx) / AWAITED_SHARE)
+        let refused = |shortages: &Shortages| {
+            shortages.recent(cx.now).map(|it| it.needed_bytes).filter(|&it| it < self.capacity(cx))
+        };
+        let own = refused(&self.disk.shortages).unwrap_or(0).saturating_mul(LIKE_PACKS);
+        let share = self.capacity(cx) / RESULTS_SHARE;
+        let crossing = refused(&self.disk.blockages).map_or(0, |bytes| bytes + share);
+        self.disk.awaited_bytes.max(own).max(crossing).min(self.capacity(cx) / AWAITED_SHARE)
     }
 
     /// Whether this is a lander or archive whose kept packs fill the room that its results or repairs need.
@@ -245,11 +260,16 @@ impl Storage {
     /// The part of a node's reserve that guests may take if they are short of a copy. With no archive to
     /// carry anything for, a relay keeps no more from them than a lander does.
     fn open_to_repairs(&self, cx: &Context, node: NodeId, reserve: u64) -> u64 {
-        match self.custody.highest_role() {
-            _ if !cx.fleet.is_relay(node) => 0,
-            Role::Archive => reserve / 2,
-            _ => reserve - 2 * (reserve / RESULTS_SHARE),
+        match cx.fleet.is_relay(node) {
+            false => 0,
+            true if self.hears_of_an_archive(cx) => reserve / 2,
+            true => reserve - 2 * (reserve / RESULTS_SHARE),
         }
+    }
+
+    fn hears_of_an_archive(&self, cx: &Context) -> bool {
+        let is_heard = |it| cx.fleet.role(it) == Role::Archive && !cx.suspects.is_silent(it);
+        self.custody.highest_role() == Role::Archive && cx.fleet.ids().any(is_heard)
     }
 
     /// How much of the room that a node offers for repairs is closed to data that only presses its
@@ -265,8 +285,8 @@ impl Storage {
     /// takes it, which may be never. Only what an archive sends is sure to leave it again.
     pub fn closed_to_repairs(&self, cx: &Context, node: NodeId) -> u64 {
         let is_kept = cx.fleet.is_relay(node)
-            && self.custody.highest_role() == Role::Archive
-            && cx.spec().role != Role::Archive;
+            && cx.spec().role != Role::Archive
+            && self.hears_of_an_archive(cx);
         if is_kept { cx.fleet.node(node).storage_bytes / ARCHIVES_SHARE } else { 0 }
     }
 
@@ -309,10 +329,16 @@ impl Storage {
         if !is_results {
             return self.room_beside_reserve(cx, tenant).max(slight(self.disk.borrowed_bytes));
         }
-        let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
+        self.room_in_share(cx, tenant).max(slight(self.disk.overdrawn_bytes))
+    }
+
+    /// The room beside the two days, or else what is left of the share that results and passing packs have.
+    fn room_in_share(&self, cx: &Context, tenant: Tenant) -> u64 {
+        let free = self.capacity_for(cx, tenant).saturating_sub(self.stuck_bytes(tenant));
         let beside_raw = free.saturating_sub(self.reserve_for_raw(cx) + self.overdraft(cx));
         let results = self.custody.stuck_result_bytes + self.incoming.totals().staying_results;
-        beside_raw.max(share.saturating_sub(results)).max(slight(self.disk.overdrawn_bytes))
+        let share = self.capacity(cx) / RESULTS_SHARE;
+        beside_raw.max(share.saturating_sub(results + self.passing_bytes()))
     }
 
     /// What a tenant can have if everything that may be deleted is.
@@ -324,6 +350,8 @@ impl Storage {
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity(cx) / RESULTS_SHARE);
         // A guest can never be deleted, so it must leave room for a fetch too.
         let above_guests = self.reserve(cx).max(self.fetch_margin(cx) + self.reserve(cx) / 2);
+        let is_rover = cx.spec().role == Role::Rover;
+        let is_passage_taken = self.passing_bytes() > self.overdraft(cx);
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => {
                 (self.reserve(cx) / 4).max(self.kept_for_requests(cx).saturating_sub(share))
@@ -333,10 +361,15 @@ impl Storage {
             Tenant::Overflow => {
                 above_guests.min(self.fetch_margin(cx) + cx.spec().storage_bytes / UNSHARED_SHARE)
             }
-            Tenant::Passing if cx.spec().role != Role::Rover || self.is_passage_taken() => {
-                return 0;
+            // If the way onward ends, it has taken the room of little more than one pack.
+            Tenant::Passing if !is_rover || is_passage_taken => return 0,
+            Tenant::Requested if !is_rover && is_passage_taken => return 0,
+            Tenant::Passing | Tenant::Requested => {
+                let for_results = if tenant == Tenant::Requested { share / 2 } else { 0 };
+                let least = if cx.fleet.is_relay(cx.me) { for_results } else { above_guests / 2 };
+                let room = self.room_in_share(cx, tenant).saturating_sub(for_results);
+                return room.min(free.saturating_sub(least.max(self.fetch_margin(cx)) + caching));
             }
-            Tenant::Passing => return free.saturating_sub(above_guests / 2 + caching).min(share),
             Tenant::Guest => {
                 (above_guests + self.awaited_beyond_reserve(cx)).max(self.kept_for_requests(cx))
             }
@@ -356,8 +389,8 @@ impl Storage {
         }
     }
 
-    fn is_passage_taken(&self) -> bool {
-        !self.custody.passing.is_empty() || self.incoming.totals().passing > 0
+    fn passing_bytes(&self) -> u64 {
+        self.custody.passage.bytes() + self.incoming.totals().passing
     }
 
     /// The stowed packs that may be deleted. Their room counts only in a fleet that makes third copies.
@@ -464,6 +497,14 @@ impl StorageMut<'_> {
             self.storage.disk.shortages.note(bytes, outcome, self.cx.now);
         }
         outcome
+    }
+
+    /// A lander, relay or archive has turned away a pack that another node asks for. It may be the only way
+    /// there, so it keeps that much room from guests, and passes tokens on until it has it.
+    pub(super) fn note_blockage(&mut self, bytes: u64, free_bytes: u64) {
+        if self.cx.spec().role > Role::Rover {
+            self.storage.disk.blockages.note(bytes, Err(free_bytes), self.cx.now);
+        }
     }
 
     /// Whether the results still to come for this node's plans are more than it can make room for.

@@ -78,6 +78,7 @@ impl StorageMut<'_> {
         let is_way_out =
             |node| self.cx.fleet.role(node) > Role::Rover && !self.cx.suspects.is_silent(node);
         let is_cut_off = !self.cx.fleet.ids().any(is_way_out);
+        let are_exits_full = self.neighbours.are_exits_full(self.cx);
         let since_loss = self.since_lander_was_lost().filter(|&age| age / ALERT_SILENCES < silence);
 
         let runway = &mut self.storage.runway;
@@ -98,7 +99,7 @@ impl StorageMut<'_> {
         }
         // Where nothing leaves, as in a long cut or beside full landers, links are not what is short.
         // Finished tasks may be just what a release is waiting for.
-        let is_stuck = is_cut_off || now - trend.drained > silence;
+        let is_stuck = is_cut_off || are_exits_full || now - trend.drained > silence;
         // What a burst or a cut has left can take many days to drain, on links that are ample. A
         // backlog that grew for longer keeps its count, since a good day does not end a shortage.
         let least_age = silence / 2 * LEAST_HALF_SILENCES;

@@ -2,6 +2,7 @@
 
 use super::Storage;
 use super::room::Tenant;
+use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::node::context::Context;
 use crate::node::demand::{Agenda, Slots};
@@ -35,6 +36,8 @@ impl Summary<'_> {
             true => self.storage.room_for(self.cx, Tenant::Passing),
             false => 0,
         };
+        let needs_relief =
+            self.cx.spec().role == Role::Archive && self.storage.is_crowded_out(self.cx);
         Load {
             slots: if self.is_stalled() { 0 } else { self.slots.slot_count(self.cx) },
             running: self.slots.running(),
@@ -44,7 +47,8 @@ impl Summary<'_> {
             room_bytes: room_bytes.max(least),
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult).max(least),
             figures: Figures::default()
-                .with(Figure::BudgetMinutes, self.slots.budget_left(self.cx).map(|it| it / MINUTE)),
+                .with(Figure::BudgetMinutes, self.slots.budget_left(self.cx).map(|it| it / MINUTE))
+                .with(Figure::CrowdedOut, needs_relief.then_some(1)),
             runway: self.storage.runway(),
             doubled_bytes: self.storage.doubled_bytes(),
             raw_room_bytes: self.storage.room_for(self.cx, Tenant::Instrument),

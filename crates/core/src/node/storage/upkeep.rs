@@ -113,6 +113,7 @@ impl StorageMut<'_> {
         self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();
+        self.settle_passage();
         self.review_standbys();
         self.list_unoffered();
         self.retry_checks();

@@ -167,7 +167,7 @@ impl TransportMut<'_> {
         self.neighbours.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
         let room = self.storage.room_onward(self.cx, from, &load);
-        self.neighbours.way_onward.hear(self.cx, from, room);
+        self.neighbours.way_onward.hear(self.cx, from, room, &load);
         peer.send_queue.hear_load(peer.load.insert(load.bounded()), self.cx.now);
         peer.running.clear();
     }
@@ -218,6 +218,8 @@ impl TransportMut<'_> {
         let mut load = self.summary().load();
         load.figures = load.figures.with(Figure::SparePercent, spare_percent);
         load.figures = load.figures.with_all(Figure::OpenWay, ways.iter().copied());
+        let onward = self.neighbours.tell_of_ways_onward(self.cx, to, &load);
+        load.figures = load.figures.with_all(Figure::WayOnward, onward);
         load.figures = self.storage.tell_of_thirds(self.cx, to, load.figures);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
         let running = self.slots.long_runs(self.cx);

@@ -155,6 +155,7 @@ impl TransportMut<'_> {
             cell,
             sound: self.cx.suspects.is_sound(cell),
             repair: self.goes_before_results(to, stored, cell),
+            passing: self.storage.custody().passage.contains(pack),
             cramped_room: cell.keepers().find_map(|it| self.neighbours.cramped_room(self.cx, it)),
             leaving: leaving_until.is_some(),
             begun_by: self.neighbours.scans.begun_by(pack),

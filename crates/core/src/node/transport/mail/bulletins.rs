@@ -152,7 +152,7 @@ impl TransportMut<'_> {
         {
             send_queue.hear_load(load, self.cx.now);
             let room = self.storage.room_onward(self.cx, of, load);
-            self.neighbours.way_onward.hear(self.cx, of, room);
+            self.neighbours.way_onward.hear(self.cx, of, room, load);
         }
     }
 
