@@ -146,7 +146,7 @@ Of 360 new swarm seeds, [two fail](seeds-of-0.8.0.md#later-seeds), and one of th
 Fixed: pins that ended with a retirement, a mate's results in a rover's two days, third copies behind a relay, a repair behind a full rover, a withdrawn task's copy, sound rovers that were blamed, and a name forgotten with the last lander.
 The early refusal of raw data and [the sole host with a stuck bit](../bugs/sole-host-with-a-stuck-bit.md) each had a real attempt that lost, and stay open. [The known issues](../../docs/known-issues.md) have all that is open.
 
-**The limit on room has a cost.** In the storm drill with 12 rovers, [a map stays on one disk](../bugs/turned-away-input-is-not-offered-again.md) in three seeds of seven. With 60 rovers the fewest copies fell from six to two on seed 71, which was not traced.
+**The limit on room has a cost.** In the storm drill with 12 rovers, [a map stays on one disk](../bugs/turned-away-input-is-not-offered-again.md) in three seeds of seven. With 60 rovers the fewest copies fell from six to two on seed 71, which that page puts down to chance.
 
 | Check or promise | Change |
 | --- | --- |
