@@ -41,6 +41,10 @@ pub enum Bug {
     CreditLightTime,
     /// A node takes any whole delta for proof that it has caught up.
     CatchUpOnReplay,
+    /// The most urgent of the names that a node lacks take all places in its requests.
+    AskByRankAlone,
+    /// Pinned copies make way as readily as idle ones.
+    EvictPinsEarly,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -71,7 +75,7 @@ pub fn covered() -> BTreeSet<&'static str> {
 }
 
 impl Bug {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
@@ -87,6 +91,8 @@ impl Bug {
         Self::PostBeforeSync,
         Self::CreditLightTime,
         Self::CatchUpOnReplay,
+        Self::AskByRankAlone,
+        Self::EvictPinsEarly,
     ];
 
     /// Gives the bug to every node that runs on this thread.

@@ -20,8 +20,8 @@ use rand::{Rng, SeedableRng};
 use super::fleet::{BROKEN, FLAKY, Roster};
 use super::reactions::{self, Reaction};
 use super::weather::Weather;
-use super::whims;
 use super::work::Work;
+use super::{ballast, whims};
 use crate::{Mishaps, Options, Whim};
 
 /// How long the healed group has. It must wait out leases that run to a deadline a day away,
@@ -67,6 +67,8 @@ pub const FIRST_GATED_SEED: u64 = 2_301_000_000;
 pub const FIRST_RELAYED_SEED: u64 = 3_002_000_000;
 /// Wide seeds that have the millions digit of this one also seal with counts.
 pub const FIRST_COUNTED_SEED: u64 = 2_005_000_000;
+/// Those that have this one's also have ballast, and are linked in rows and rings.
+pub const FIRST_BALLASTED_SEED: u64 = 2_008_000_000;
 /// Wide seeds that have the ten-millions digit of this one also have devices.
 pub const FIRST_DEVICE_SEED: u64 = 2_030_000_000;
 /// Those that have this one's also have nodes that compute wrongly, and a kind whose bytes vary.
@@ -96,6 +98,9 @@ pub struct Case {
     pub(super) has_room: bool,
     /// Nobody is dark, and enough witnesses are left, so results must be accepted too.
     pub(super) has_quorum: bool,
+    pub(super) has_ballast: bool,
+    /// No node sleeps, has a budget or is reached by letter.
+    pub(super) is_prompt: bool,
 }
 
 /// Further ways for work to get stuck. One that is off takes no throw of the dice.
@@ -126,6 +131,7 @@ pub(super) struct Twists {
     pub default_scrub: bool,
     pub counted_seals: bool,
     pub bad_nodes: bool,
+    pub ballast: bool,
 }
 
 impl Twists {
@@ -150,8 +156,9 @@ impl Twists {
             purges,
             relays: seed >= FIRST_RELAYED_SEED,
             default_scrub: seed % 1_000_000 >= DEFAULT_SCRUB_FROM,
-            counted_seals: seed / 1_000_000 % 10 == FIRST_COUNTED_SEED / 1_000_000 % 10,
+            counted_seals: has_millions_of(seed, FIRST_COUNTED_SEED),
             bad_nodes: is_of_family(seed, FIRST_BAD_NODE_SEED),
+            ballast: seed >= FIRST_WIDE_SEED && has_millions_of(seed, FIRST_BALLASTED_SEED),
         }
     }
 }
@@ -200,6 +207,7 @@ impl Case {
         let twists = Twists::new(dice, seed);
         let roster = Roster::new(dice, twists);
         let (mut weather, mut work) = (Weather::new(&roster), Work::new(twists));
+        weather.is_sparse = twists.ballast;
         let is_mailed = seed >= FIRST_MAILED_SEED;
         if is_mailed {
             weather.set_apart(dice);
@@ -328,12 +336,14 @@ impl Case {
             has_room: roster.has_room(&group),
             has_quorum: group == weather.alive
                 && (group.len() == everyone || everyone - roster.relays >= 4),
+            has_ballast: twists.ballast,
+            is_prompt: seed < FIRST_SLEEPY_SEED,
             group,
         };
         if seed >= FIRST_WIDE_SEED {
             let scenario = Scenario::from_files(&case.files).expect("the case is valid");
             case.whims = whims::draw(dice, &scenario, &spans, twists);
-            if dice.chance(0.5) {
+            if dice.chance(0.5) || twists.ballast {
                 case.options.limits = small_limits(dice);
             }
             let (unsure, cut) = (dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]), dice.pick(&[0.0, 0.2]));
@@ -342,12 +352,19 @@ impl Case {
             }
             if twists.bad_nodes {
                 bad_nodes::vary(dice, &roster, &mut case.options);
-                if seed / 1_000_000 % 10 == FIRST_DISTRUSTED_SEED / 1_000_000 % 10 {
+                if has_millions_of(seed, FIRST_DISTRUSTED_SEED) {
                     case.whims.extend(bad_nodes::distrust(dice, &scenario, now));
                 }
             }
             if REACTING_SEEDS.contains(&seed) {
                 case.reactions = reactions::draw(dice, &scenario, spans.iter().map(|it| &it.0));
+            }
+            if twists.ballast {
+                case.whims.extend(ballast::draw(dice, &scenario, &case.group, now));
+                if dice.chance(0.5) {
+                    let storms = spans.iter().map(|it| &it.0);
+                    case.whims.extend(ballast::put_twice(dice, &scenario, storms));
+                }
             }
         }
         case
@@ -364,6 +381,10 @@ impl Case {
 /// Whether it is a wide seed with the ten-millions digit of `first`.
 fn is_of_family(seed: u64, first: u64) -> bool {
     seed >= FIRST_WIDE_SEED && seed / 10_000_000 % 10 == first / 10_000_000 % 10
+}
+
+fn has_millions_of(seed: u64, first: u64) -> bool {
+    seed / 1_000_000 % 10 == first / 1_000_000 % 10
 }
 
 fn small_limits(dice: &mut Dice) -> SizeLimits {

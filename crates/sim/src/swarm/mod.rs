@@ -5,10 +5,12 @@
 //! linked for good, the rest stay dark, and the group must finish all that it has the inputs for.
 
 mod announcements;
+mod ballast;
 mod case;
 mod dead_ends;
 mod double_loss;
 mod fleet;
+mod flood;
 mod pool;
 mod progress;
 mod reactions;
@@ -23,11 +25,14 @@ use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
+use self::case::Dice;
 pub use self::case::{
-    Case, DEFAULT_SCRUB_FROM, FIRST_COUNTED_SEED, FIRST_DEVICE_SEED, FIRST_GATED_SEED,
-    FIRST_MAILED_SEED, FIRST_RELAYED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED,
-    REACTING_SEEDS,
+    Case, DEFAULT_SCRUB_FROM, FIRST_BALLASTED_SEED, FIRST_COUNTED_SEED, FIRST_DEVICE_SEED,
+    FIRST_GATED_SEED, FIRST_MAILED_SEED, FIRST_RELAYED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED,
+    FIRST_WIDE_SEED, REACTING_SEEDS,
 };
 use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
@@ -46,6 +51,8 @@ pub enum Failure {
     Violations(Vec<String>),
     #[error("disks: {0}")]
     Disks(String),
+    #[error("room: {0}")]
+    Ladder(String),
     #[error("repair: {0}")]
     Unrepaired(String),
     #[error("progress: {0}")]
@@ -68,6 +75,9 @@ pub enum Failure {
 
 /// A case goes on for this long after a task is first reported as failed.
 const AFTERMATH: Millis = 6 * HOUR;
+
+/// The group stays linked for this long after a case with ballast has finished its work.
+const PRESSING_TIME: Millis = 6 * HOUR;
 
 /// The command that runs one case again.
 pub fn replay_command(seed: u64, policy: Option<&str>) -> String {
@@ -120,8 +130,28 @@ impl Case {
         if self.has_quorum {
             progress::check_distrusts(&world, &self.group).map_err(Failure::Escaped)?;
         }
-        double_loss::strike(&mut world, &self.group)?;
+        match self.has_ballast {
+            true => self.press(&mut world)?,
+            false => double_loss::strike(&mut world, &self.group)?,
+        }
         audited(world)
+    }
+
+    /// What ends a case with ballast.
+    fn press(&self, world: &mut Simulation) -> Result<(), Failure> {
+        if world.now() + PRESSING_TIME > world.scenario().duration {
+            return Ok(());
+        }
+        let dice = &mut Dice(SmallRng::seed_from_u64(world.scenario().seed.rotate_left(16)));
+        if self.is_prompt && self.must_progress(world) {
+            ballast::probe(world, dice, &self.group)?;
+        }
+        flood::pour(world, dice, &self.group)
+    }
+
+    /// The `flood` baseline never claims, so it does not redo a result that was lost.
+    fn must_progress(&self, world: &Simulation) -> bool {
+        (self.has_room || progress::has_room(world, &self.group)) && self.options.policy != "flood"
     }
 
     fn run_storms(&self, world: &mut Simulation, until: Millis) -> Result<(), Failure> {
@@ -140,9 +170,7 @@ impl Case {
         record: &Record,
         dead_ends: &DeadEnds,
     ) -> Result<(), Failure> {
-        let has_room = self.has_room || progress::has_room(world, &self.group);
-        // The `flood` baseline never claims, so it does not redo a result that was lost.
-        if !has_room || self.options.policy == "flood" {
+        if !self.must_progress(world) {
             return Ok(());
         }
         check_progress(world, &self.group, self.has_quorum).map_err(Failure::Stuck)?;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use rand::seq::SliceRandom;
 
 use super::case::{Dice, quoted};
 use super::fleet::Roster;
@@ -18,6 +19,8 @@ pub struct Weather {
     pub faults: String,
     /// Nodes are destroyed for as long as four are left, and not just once.
     pub may_destroy_again: bool,
+    /// Nodes are linked in a row, in a ring, or through one of them.
+    pub is_sparse: bool,
     names: Vec<String>,
     /// The nodes that reach the others only by letters, and the delay in seconds.
     apart: (Vec<NodeId>, f64),
@@ -33,6 +36,7 @@ impl Weather {
             alive,
             faults,
             may_destroy_again: false,
+            is_sparse: false,
             names: roster.names.clone(),
             apart,
             contacts,
@@ -164,9 +168,11 @@ impl Weather {
         }
     }
 
-    /// Connects the nodes throughout the span: all to all, or as a random tree.
+    /// Connects the nodes throughout the span: sparsely, all to all, or as a random tree.
     pub fn link(&mut self, dice: &mut Dice, nodes: &[NodeId], span: &Range<Millis>) {
-        let links: Vec<_> = if dice.chance(0.5) {
+        let links: Vec<_> = if self.is_sparse {
+            sparse_links(dice, nodes)
+        } else if dice.chance(0.5) {
             pairs(nodes).collect()
         } else {
             (1..nodes.len()).map(|k| (dice.pick(&nodes[..k]), nodes[k])).collect()
@@ -211,6 +217,22 @@ impl Weather {
         self.faults +=
             &format!("\n[[fault]]\nat = {at}\nnode = \"{node}\"\nkind = \"{kind}\"\n{keys}\n");
     }
+}
+
+/// A row, a ring, or two halves that only the first node links, which is a rover if any is.
+fn sparse_links(dice: &mut Dice, nodes: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+    let mut row = nodes.to_vec();
+    let shape = dice.between(0, 2);
+    if shape == 0 && nodes.len() >= 3 {
+        row[1..].shuffle(&mut dice.0);
+        let halves = <[_; 2]>::from(row[1..].split_at(nodes.len() / 2));
+        return halves.into_iter().flat_map(|it| pairs(it).chain([(nodes[0], it[0])])).collect();
+    }
+    row.shuffle(&mut dice.0);
+    if shape == 1 && nodes.len() >= 3 {
+        row.push(row[0]);
+    }
+    row.windows(2).map(|it| (it[0], it[1])).collect()
 }
 
 /// How long a fault lasts. It is over when the storm is.

@@ -74,7 +74,7 @@ pub fn draw(
 }
 
 /// The node that takes it stages the bytes.
-fn put(name: String, blob: Blob, priority: u8) -> Command {
+pub fn put(name: String, blob: Blob, priority: u8) -> Command {
     Command::Put { name, bytes: Staged(0), blob, priority, attributes: Vec::new() }
 }
 

@@ -4,7 +4,7 @@ use corvid_audit::Report;
 use corvid_core::planted::Bug;
 use corvid_core::time::{MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::swarm::{Case, FIRST_WIDE_SEED, Failure};
+use corvid_sim::swarm::{Case, FIRST_BALLASTED_SEED, FIRST_WIDE_SEED, Failure};
 use corvid_sim::{Script, Simulation};
 
 use crate::FAST;
@@ -110,4 +110,19 @@ fn deleting_the_inputs_of_open_tasks_is_caught() {
 fn forgetting_deleted_names_is_caught() {
     let is_clash = |failure| matches!(failure, Failure::Unflagged(_));
     some_case_fails(Bug::ForgetNames, &quickest(FIRST_WIDE_SEED..), is_clash);
+}
+
+fn ballasted() -> Vec<Case> {
+    quickest(FIRST_BALLASTED_SEED..FIRST_BALLASTED_SEED + 1_000_000)
+}
+
+#[test]
+fn ballast_that_holds_up_other_work_is_caught() {
+    let is_held_up = |it| matches!(it, Failure::Stuck(words) if words.contains("beside ballast"));
+    some_case_fails(Bug::AskByRankAlone, &ballasted(), is_held_up);
+}
+
+#[test]
+fn deleting_pinned_copies_before_idle_ones_is_caught() {
+    some_case_fails(Bug::EvictPinsEarly, &ballasted(), |it| matches!(it, Failure::Ladder(_)));
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use crate::ids::NameKey;
+use crate::planted::Bug;
 use crate::time::Millis;
 
 #[derive(Clone, Copy, Debug)]
@@ -154,6 +155,9 @@ impl<R: Copy> Hand<R> {
         most: usize,
         is_wanted: &mut impl FnMut(R, NameKey) -> bool,
     ) {
+        if Bug::AskByRankAlone.is_planted() {
+            groups.truncate(1);
+        }
         while !groups.is_empty() {
             groups.retain_mut(|(rank, names)| {
                 self.picked.len() < most

@@ -9,6 +9,7 @@ use super::reclaimable::Class;
 use super::room::Tenant;
 use crate::node::shelf::Stored;
 use crate::node::signals::Signal;
+use crate::planted::Bug;
 
 /// What goes, the cheapest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +105,9 @@ impl StorageMut<'_> {
             let has_released = self.storage.reclaimable_bytes() > 0;
             match rung {
                 Rung::NeedlessParts => self.drop_partials_while(Self::is_needless, needed),
+                Rung::IdleCache if Bug::EvictPinsEarly.is_planted() => {
+                    self.displace_while(EvictionLevel::Pinned, tenant, needed);
+                }
                 Rung::IdleCache => {
                     let is_idle = |this: &Self, it: &Stored| !has_released || !this.is_awaited(it);
                     self.evict_chosen_while(EvictionLevel::Cached, is_idle, welcome);
