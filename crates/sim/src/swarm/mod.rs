@@ -77,7 +77,9 @@ pub enum Failure {
 const AFTERMATH: Millis = 6 * HOUR;
 
 /// The group stays linked for this long after a case with ballast has finished its work.
-const PRESSING_TIME: Millis = 6 * HOUR;
+const PRESSING_TIME: Millis = 8 * HOUR;
+/// Nodes know after this long which links stand.
+const LEARNING_TIME: Millis = 4 * HOUR;
 
 /// The command that runs one case again.
 pub fn replay_command(seed: u64, policy: Option<&str>) -> String {
@@ -144,6 +146,7 @@ impl Case {
         }
         let dice = &mut Dice(SmallRng::seed_from_u64(world.scenario().seed.rotate_left(16)));
         if self.is_prompt && self.must_progress(world) {
+            run_safely(world, world.now().max(self.healed_at + LEARNING_TIME))?;
             ballast::probe(world, dice, &self.group)?;
         }
         flood::pour(world, dice, &self.group)

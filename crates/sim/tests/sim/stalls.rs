@@ -298,8 +298,7 @@ fn a_restarted_rover_fetches_a_frame_that_it_evicted() -> Outcome {
 
 /// As in seed 2301980115. Three links come back for good after twelve days, as a shorter way ends.
 #[test]
-#[should_panic(expected = "it waits for the way that has ended")]
-fn known_issue_a_fetch_takes_links_that_were_gone_for_days_and_are_back() {
+fn a_fetch_takes_links_that_were_gone_for_days_and_are_back() {
     let mut world = Script::new().rovers(2, "1 GB").landers(3).start();
     let way = world.ids(["lander-1", "rover-1", "rover-2", "lander-3"]);
     let [source, keeper, reader] = world.ids(["lander-1", "lander-2", "lander-3"]);
@@ -317,11 +316,38 @@ fn known_issue_a_fetch_takes_links_that_were_gone_for_days_and_are_back() {
         .command(reader, Command::Pin { names: vec!["map".into()], node: reader, keep: true })
         .unwrap();
     let has_come = |world: &Simulation| holders(world, "map").contains(&reader);
-    assert!(
-        world.wait_for(3 * 24 * HOUR, has_come).unwrap(),
-        "it waits for the way that has ended"
-    );
+    assert!(world.wait_for(3 * HOUR, has_come).unwrap(), "it waits for the way that has ended");
     audited(world);
+}
+
+/// Any two of a row of rovers have been linked for days, and then only the row is left. Its far end gets
+/// what it asks for, and what is delivered to it.
+#[test]
+fn data_follows_a_row_that_stands_in_place_of_the_links_that_have_ended() {
+    for length in [4, 9] {
+        let plan = "[[tasks]]\nname = 'made'\nkind = 'work'\ninputs = ['go']\nruntime = '1s'\n\
+                    output_size = '1 kB'\ndeadline = '1h'\nnodes = ['rover-1']";
+        let plan = format!("{plan}\ndeliver = ['rover-{length}']");
+        let mut world = Script::new().rovers(length, "1 GB").submit("rover-1", &plan).start();
+        let row = Vec::from_iter(world.scenario().fleet.ids());
+        let (source, reader) = (row[0], row[row.len() - 1]);
+        world.connect_all(&row, FAST);
+        world.run_for(HOUR).unwrap();
+        row.windows(2).for_each(|pair| world.cut(pair[0], pair[1]));
+        world.run_for(3 * 24 * HOUR).unwrap();
+        world.cut_all(&row);
+        row.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+        world.run_for(4 * HOUR).unwrap();
+        world.put_now(source, "map", MB).unwrap();
+        world.command(source, Command::Flush).unwrap();
+        world.put_now(source, "go", 1).unwrap();
+        world.command(reader, Command::Fetch(vec!["map".into()])).unwrap();
+        for name in ["map", "made"] {
+            let has_come = |world: &Simulation| holders(world, name).contains(&reader);
+            assert!(world.wait_for(HOUR, has_come).unwrap(), "{name} waits in a row of {length}");
+        }
+        audited(world);
+    }
 }
 
 /// The middle one of three rovers has saved so many frames of its own on the last, which has room.

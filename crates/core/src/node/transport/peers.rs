@@ -278,6 +278,7 @@ impl TransportMut<'_> {
                 .with(Figure::UndoubtedMinutes, self.cx.undoubted_minutes())
                 .with(Figure::StoreTrouble, self.cx.store_trouble.map(|it| it as u64))
                 .with(Figure::Unsure, self.cx.is_unsure.then_some(1))
+                .with_all(Figure::StandingPeer, self.standing_peers())
                 .with_all(Figure::Program, self.program_digests()),
         };
         let revision = next_revision(published.map(|profile| profile.revision));

@@ -10,7 +10,16 @@ use crate::time::{HOUR, MINUTE, Millis};
 /// until the usual renewals begin.
 const EARLY_PROFILES: [Millis; 5] = [5 * MINUTE, 15 * MINUTE, 30 * MINUTE, HOUR, 3 * HOUR / 2];
 
+/// A link stands once it has been up for this long, which few passes are.
+const STANDING_AGE: Millis = 30 * MINUTE;
+
 impl TransportMut<'_> {
+    pub(super) fn standing_peers(&self) -> impl Iterator<Item = u64> {
+        let peers = self.neighbours.peers.iter();
+        let standing = peers.filter(|(_, peer)| self.cx.now - peer.since >= STANDING_AGE);
+        standing.map(|(node, _)| u64::from(node.0))
+    }
+
     pub fn publish_waits_in_time(&mut self) {
         let contacts = &mut self.neighbours.contacts;
         let past = EARLY_PROFILES.partition_point(|&age| age <= self.cx.now);
