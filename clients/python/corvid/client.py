@@ -615,7 +615,8 @@ class Client:
 
     def _feed_page(self, cursor: str | None) -> Any:
         # The first page comes at once, so that a wrong address is not taken for a restart.
-        query = {"cursor": cursor, "wait_ms": FEED_WAIT_MS if cursor else 0}
+        wait_ms = FEED_WAIT_MS if cursor else 0
+        query = {"cursor": cursor, "wait_ms": wait_ms, "stale": self._stale}
         pauses = _attempts(RESTART_S, "the node has not come back")
         while True:
             try:

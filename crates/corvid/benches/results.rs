@@ -98,7 +98,7 @@ impl Planner {
         self.client.submit("tiny.toml", plan).await?;
         let mut accepted = 0;
         while accepted < tasks.len() {
-            let query = FeedQuery { cursor: self.cursor.take(), wait_ms: 60_000 };
+            let query = FeedQuery { cursor: self.cursor.take(), wait_ms: 60_000, stale: false };
             let feed = self.client.feed(&query).await?;
             ensure!(!feed.events.is_empty(), "stuck at {accepted} results");
             accepted += feed.events.iter().filter(|event| event.kind == FeedKind::Final).count();

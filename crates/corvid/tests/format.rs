@@ -80,7 +80,14 @@ async fn write(program: &str, role: &str, kept: &Path) {
         .await
         .unwrap();
     client.submit("plan.toml", PLAN).await.unwrap();
-    while client.feed(&FeedQuery { cursor: None, wait_ms: 1000 }).await.unwrap().events.len() < 5 {}
+    while client
+        .feed(&FeedQuery { cursor: None, wait_ms: 1000, stale: false })
+        .await
+        .unwrap()
+        .events
+        .len()
+        < 5
+    {}
     let awaited: [fn(&Record) -> bool; 3] = [
         |record| matches!(record, Record::Shard(_, Shard::ExactRelease(it)) if it.base.is_some()),
         |record| matches!(record, Record::Departed(..)),

@@ -106,7 +106,8 @@ impl Shelf {
             let (copy, is_there) = match self.take(&of).await? {
                 Some(copy) => (copy, true),
                 None => {
-                    fs::create_dir_all(&self.dir)?;
+                    // Its parent is never made again, since another disk may be mounted above by now.
+                    _ = fs::create_dir(&self.dir);
                     let folder = TempDir::new_in(&self.dir)?;
                     (Copy { of, folder, sum: Sum::default() }, false)
                 }

@@ -162,6 +162,9 @@ pub struct FeedQuery {
     /// If there is no news, wait this long for some.
     #[serde(default)]
     pub wait_ms: u64,
+    /// Give events even while the node is catching up.
+    #[serde(default)]
+    pub stale: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -146,7 +146,10 @@ impl Load {
     async fn follow_results(self: Arc<Self>, lander: Client) {
         let mut cursor = None;
         loop {
-            match lander.feed(&FeedQuery { cursor: cursor.clone(), wait_ms: 10_000 }).await {
+            match lander
+                .feed(&FeedQuery { cursor: cursor.clone(), wait_ms: 10_000, stale: false })
+                .await
+            {
                 Ok(feed) => {
                     let finals = feed.events.iter().filter(|event| event.kind == FeedKind::Final);
                     for event in finals {

@@ -358,9 +358,7 @@ async fn write_many(
         unpublished,
     };
     let mut wanted = Vec::new();
-    for &Row { ref name, state, needs_request, is_doubted, is_revised, is_outdated, .. } in
-        listing.standing()
-    {
+    for row @ &Row { ref name, state, needs_request, is_doubted, .. } in listing.standing() {
         // A file that is there may be of the task that this one replaces.
         let may_be_stale = || {
             ever.plain(name) != name
@@ -385,8 +383,9 @@ async fn write_many(
                     continue;
                 }
             }
-            writer.report.revised += u64::from(is_revised);
-            writer.report.outdated += u64::from(is_outdated);
+            writer.report.revised += u64::from(row.is_revised);
+            writer.report.outdated += u64::from(row.is_outdated);
+            writer.report.in_doubt += u64::from(row.is_in_doubt);
         }
     }
     if listing.rows.is_empty() {

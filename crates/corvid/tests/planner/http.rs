@@ -198,7 +198,7 @@ fn the_feed_gives_each_final_result_and_metrics_count_them() {
     basin.submit("r1", "sol", &[("t/{0..4}", "copy", "inputs = ['raw']")]).exits(0);
     let follow = || {
         let (client, mut names) = (basin.client(), BTreeSet::new());
-        let mut query = FeedQuery { cursor: None, wait_ms: limits::WAIT_MS };
+        let mut query = FeedQuery { cursor: None, wait_ms: limits::WAIT_MS, stale: false };
         while names.len() < 5 {
             let feed = basin.runtime.block_on(client.feed(&query)).unwrap();
             assert!(!feed.events.is_empty() && feed.missed == 0);

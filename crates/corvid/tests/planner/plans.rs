@@ -61,8 +61,14 @@ fn a_rolled_back_node_does_not_serve_a_result_whose_withdrawal_it_forgot() {
     basin.restart("r1");
     basin.run("r1", "get mesh/1").exits(3).says("catching up");
     assert_eq!(basin.run("r1", "get mesh/1 --stale").exits(0).out, "frame 1");
+    let feed = |query: &str| {
+        basin.http(&format!("GET /v1/feed?{query}"), Some(&basin.credential("r1")), b"").1
+    };
+    assert!(feed("stale=true&wait_ms=30000").contains("mesh/"));
+    assert!(!feed("wait_ms=300").contains("mesh/"));
     basin.fleet.rejoin("r1");
     basin.until("r1", "get mesh/1", |ran| ran.code != 3).exits(1).says("withdrawn (dust)");
+    assert!(feed("wait_ms=30000").contains(r#""withdrawn":true"#));
 }
 
 #[test]

@@ -22,6 +22,8 @@ use super::refusal::{Result, invalid};
 /// More than two sols of the reference fleet's results, in 24 MB at most.
 const KEPT: usize = 1 << 19;
 
+const CATCH_UP_POLL: Duration = Duration::from_millis(200);
+
 type Entry = (FeedKind, TaskId, Hash);
 
 pub struct Feed {
@@ -116,6 +118,11 @@ async fn has_stowed_results(api: &Api) -> bool {
     *api.feed.has_stowed_results.get_or_init(searching).await
 }
 
+/// An old disk may not know that a result is withdrawn, and no read of it would be answered.
+async fn may_tell(api: &Api, query: &FeedQuery) -> bool {
+    query.stale || matches!(api.inspect(|node| node.caught_up()).await, Ok(true))
+}
+
 fn entry(notice: &Notice) -> Option<Entry> {
     match *notice {
         Notice::Final { task, hash } => Some((FeedKind::Final, task, hash)),
@@ -138,12 +145,20 @@ pub async fn feed(
     let asked = position.unwrap_or(0);
     let has_gap = position.is_none() || query.cursor.is_none() && has_stowed_results(&api).await;
     let mut recent = api.feed.recent.subscribe();
-    let news = recent.wait_for(|recent| has_gap || recent.end() > asked);
+    let news = async {
+        while !has_gap && !may_tell(&api, &query).await {
+            tokio::time::sleep(CATCH_UP_POLL).await;
+        }
+        drop(recent.wait_for(|recent| has_gap || recent.end() > asked).await);
+    };
     let pacing = caller.let_pace();
     drop(tokio::time::timeout(Duration::from_millis(query.wait_ms), news).await);
     drop(pacing);
 
-    let (from, entries) = recent.borrow().since(asked);
+    let (from, mut entries) = recent.borrow().since(asked);
+    if !may_tell(&api, &query).await {
+        entries.clear();
+    }
     let cursor = api.feed.cursor(from + entries.len() as u64);
     let mut plans: Vec<_> = entries.iter().map(|(_, task, _)| task.plan).collect();
     plans.sort_unstable();

@@ -60,7 +60,7 @@ pub async fn follow(stage: Arc<Stage>, node: NodeId) -> Result<()> {
     loop {
         let wait_ms =
             if unread.is_empty() { IDLE_WAIT_MS } else { REREAD_PERIOD.as_millis() as u64 };
-        let query = &FeedQuery { cursor: cursor.take(), wait_ms };
+        let query = &FeedQuery { cursor: cursor.take(), wait_ms, stale: false };
         let feed = stage.ask(node, |client| async move { client.feed(query).await }).await;
         let feed = feed.map_err(|problem| stage.node(node).error(format!("feed: {problem}")))?;
         stage.counts.lock().missed_feed_events += feed.missed;

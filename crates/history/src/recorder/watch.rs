@@ -228,7 +228,7 @@ pub async fn follow_feed(session: Arc<Session>, node: usize) {
                 unread.insert(name, hash);
             }
         }
-        let query = FeedQuery { cursor: cursor.clone(), wait_ms: 2_000 };
+        let query = FeedQuery { cursor: cursor.clone(), wait_ms: 2_000, stale: false };
         let call = session.call(node, |client| async move { client.feed(&query).await }).await;
         let (sent, Outcome::Done(feed)) = call else {
             session.sleep(POLL_S).await;

@@ -33,6 +33,7 @@ pub(super) struct Row {
     /// These are its task's marks, for a result that is not read again.
     pub is_revised: bool,
     pub is_outdated: bool,
+    pub is_in_doubt: bool,
     /// It is skipped, or accepted and known to be empty.
     pub is_fileless: bool,
 }
@@ -48,6 +49,7 @@ impl Row {
             is_doubted: task.withdrawn || task.flagged,
             is_revised: task.replaced,
             is_outdated: task.outdated.is_some(),
+            is_in_doubt: task.in_doubt,
             is_fileless: matches!(
                 (task.state, task.empty),
                 (TaskState::Skipped, _) | (TaskState::Accepted, Some(true))
@@ -241,6 +243,7 @@ async fn page(
             is_doubted: false,
             is_revised: false,
             is_outdated: false,
+            is_in_doubt: false,
             is_fileless: false,
         }
     });
