@@ -37,6 +37,9 @@ pub struct SizeLimits {
     pub wants: usize,
     /// One round earmarks this many tasks of each sort for one peer.
     pub round_tasks: usize,
+    /// The memory for the open plans that each take over a 96th of it. It leaves a node of 1 GB room
+    /// to open one more. The swarm does not shrink it, since plans past it are refused.
+    pub plan_bytes: usize,
     /// Finished work leaves memory once its plan is this old.
     pub filed_after: Millis,
     /// Repeats are made this far ahead, which outlasts a storm, or as far as a longer `silence`.
@@ -58,6 +61,7 @@ impl SizeLimits {
         step_tasks: 50_000,
         wants: 512,
         round_tasks: 4096,
+        plan_bytes: 384 << 20,
         filed_after: 2 * SOL,
         repeats_ahead: 7 * SOL,
     };

@@ -21,6 +21,8 @@ impl Node {
         }
         let last = self.cx.pace.last_chores.replace(self.cx.now);
         self.plans_mut().close_all_batches();
+        self.plans_mut().open_waiting_plan();
+        self.deliver();
         self.cx
             .pace
             .rest_from_chores(self.plans.open().count(), self.storage.custody().outbound.len());

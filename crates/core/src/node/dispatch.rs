@@ -42,6 +42,7 @@ impl Node {
                 self.react(&change);
                 self.deliver();
                 self.cx.sync.note(change);
+                self.plans.doze_to_fit(&self.cx);
             }
         }
         if std::mem::take(&mut self.cx.pace.push_wanted) {

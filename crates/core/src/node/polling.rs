@@ -66,6 +66,7 @@ impl Node {
         self.names_mut().note_offers();
         self.cx.ledger.write_changes(&mut self.cx.step.writes);
         self.storage.note_told();
+        self.plans.doze_to_fit(&self.cx);
         std::mem::take(&mut self.cx.step)
     }
 

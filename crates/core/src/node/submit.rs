@@ -13,7 +13,7 @@ use super::acceptance::Choice;
 use crate::ids::{NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::Header;
-use crate::plan::{Draft, LIGHT_PLAN_MEMORY, MAX_HEAVY_MEMORY, Plan, PlanDef, Repeat, lies_inside};
+use crate::plan::{Draft, Plan, PlanDef, Repeat, lies_inside};
 use crate::time::{Millis, SOL};
 
 /// A standing plan with more repeats in the past has a mistyped `start`.
@@ -31,9 +31,15 @@ pub struct Submission {
 }
 
 impl Submission {
-    pub fn new(plan: Plan, known: &[(PlanId, Arc<Plan>)]) -> Self {
-        let apart = known.iter().filter(|(_, other)| plan.shared_output(other).is_none());
-        Self { apart: apart.map(|&(id, _)| id).collect(), bytes: plan.to_bytes(), plan }
+    pub fn new(plan: Plan) -> Self {
+        Self { apart: BTreeSet::new(), bytes: plan.to_bytes(), plan }
+    }
+
+    /// Spares the node's thread the comparison with these plans.
+    pub fn compared_with(mut self, known: &[(PlanId, Arc<Plan>)]) -> Self {
+        let apart = known.iter().filter(|(_, other)| self.plan.shared_output(other).is_none());
+        self.apart.extend(apart.map(|&(id, _)| id));
+        self
     }
 
     pub fn into_plan(self) -> Plan {
@@ -43,7 +49,7 @@ impl Submission {
 
 impl Node {
     pub(super) fn submit(&mut self, def: PlanDef) -> Result<Reply, Refusal> {
-        self.submit_checked(self.cx.now, Submission::new(self.compact(def)?, &[]))
+        self.submit_checked(self.cx.now, Submission::new(self.compact(def)?))
     }
 
     /// Submits what a corrected file changes in the plan, for a driver that has no other thread.
@@ -53,7 +59,7 @@ impl Node {
         let kin =
             self.inspect(self.cx.now).kin(plan, Some(&file)).ok_or(Refusal::UnknownPlan(plan))?;
         match kin.revise(&file).map_err(|error| Refusal::Invalid(error.cause))?.plan {
-            Some(revision) => self.submit_checked(self.cx.now, Submission::new(revision, &[])),
+            Some(revision) => self.submit_checked(self.cx.now, Submission::new(revision)),
             None => Ok(Reply::Done),
         }
     }
@@ -176,18 +182,13 @@ impl Node {
         Ok(Some(self.weigh(&new.plan, &new.apart)?.warnings))
     }
 
-    /// Every node keeps every plan, so the heavy ones are bounded together.
     fn check_memory(&self, plan: &Plan) -> Result<(), Refusal> {
-        let (new, is_heavy) = (plan.memory_bytes(), |bytes: &usize| *bytes > LIGHT_PLAN_MEMORY);
-        let known = self.plans.in_memory().map(|(_, it)| it.plan.memory_bytes()).filter(is_heavy);
-        if is_heavy(&new) && new + known.sum::<usize>() > MAX_HEAVY_MEMORY {
-            return Err(Refusal::Invalid(format!(
-                "with the other large plans it would take over {} MiB of every node's memory; submit \
-                 a file that uses `each`, or wait until those have ended and are two sols old",
-                MAX_HEAVY_MEMORY >> 20
-            )));
-        }
-        Ok(())
+        let Some(limit) = self.plans.limit_passed_by(plan.memory_bytes()) else { return Ok(()) };
+        Err(Refusal::Invalid(format!(
+            "with the other large plans it would take over {} MiB of every node's memory; submit a \
+             file that uses `each`, or wait until one of those has finished",
+            limit >> 20
+        )))
     }
 
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {

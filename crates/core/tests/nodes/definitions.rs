@@ -1,6 +1,7 @@
 //! One plan in two encodings, as two versions of the program can give it.
 
 mod tokenless;
+mod weights;
 
 use std::time::Instant;
 

@@ -6,7 +6,8 @@ use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use corvid_api::{AsOf, View};
-use corvid_core::node::inspect::{Inspector, Survey, Untraced};
+use corvid_core::ids::PlanId;
+use corvid_core::node::inspect::{Inspector, PlanState, Survey, Untraced};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -103,6 +104,34 @@ impl Api {
         let view = self.turns.view_threads.run(u64::MAX, work).await;
         // A store that cannot read answers with nothing.
         if self.handle.store().has_misled() { Err(crate::Stopped.into()) } else { Ok(view) }
+    }
+
+    /// A study of the plans that `choose` gives, in as many turns as their definitions' memory calls
+    /// for. What `choose` gives besides is passed on. The view is dated by the first turn.
+    pub async fn study_plans<C: Send + 'static, S: Send + 'static, T: Send + 'static>(
+        &self,
+        stale: bool,
+        choose: impl FnOnce(&Inspector) -> (Vec<PlanId>, C) + Send + 'static,
+        take: impl Fn(&Inspector, Vec<PlanState>) -> S + Copy + Send + 'static,
+        work: impl Fn(S, &AsOf) -> Vec<T> + Clone + Send + 'static,
+    ) -> Result<View<(Vec<T>, C)>> {
+        let turn = move |node: &Inspector, (mut rest, besides): (Vec<PlanId>, C)| {
+            let states =
+                node.take_turn_of(&mut rest).into_iter().filter_map(|id| node.plan_state(id));
+            Ok((take(node, states.collect()), (rest, besides)))
+        };
+        let first = work.clone();
+        let first = move |(taken, left), as_of: &AsOf| (first(taken, as_of), left);
+        let View { as_of, answer: (mut all, mut left) } =
+            self.study(stale, move |node| turn(node, choose(node)), first).await?;
+        while !left.0.is_empty() {
+            let (work, then) = (work.clone(), as_of.clone());
+            let more;
+            let next = move |(taken, left), _: &AsOf| (work(taken, &then), left);
+            (more, left) = self.study(stale, move |node| turn(node, left), next).await?.answer;
+            all.extend(more);
+        }
+        Ok(View { as_of, answer: (all, left.1) })
     }
 
     /// The rows that `rows` makes of each key. The view is dated by the first, which is the oldest.

@@ -32,16 +32,21 @@ pub async fn plans(
     State(api): State<Api>,
     Query(PlansQuery { latest, stale }): Query<PlansQuery>,
 ) -> Answer<Vec<PlanStatus>> {
-    let take = move |node: &Inspector| {
-        let mut plans = node.plan_states();
+    let take = move |node: &Inspector, mut plans: Vec<PlanState>| {
         plans.retain(|plan| !(latest && is_made_again(node, plan)));
-        Ok((plans, Facts::of(node)))
+        (plans, Facts::of(node))
     };
-    let found = api.study(stale, take, move |(plans, facts), as_of| {
-        let revised = if latest { names_of_revised(&plans) } else { HashSet::new() };
-        (statuses(plans, &facts, as_of), revised)
-    });
-    let View { as_of, answer: (mut plans, revised) } = found.await?;
+    let work = |(plans, facts): (Vec<PlanState>, Facts), as_of: &AsOf| {
+        let touched = Vec::from_iter(plans.iter().map(touched_by));
+        statuses(plans, &facts, as_of).into_iter().zip(touched).collect()
+    };
+    let View { as_of, answer: (found, ()) } =
+        api.study_plans(stale, |node| (node.all_plans(), ()), take, work).await?;
+    let (mut plans, touched): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+    let touched = HashSet::<_>::from_iter(touched.into_iter().flatten().filter(|_| latest));
+    // They go by name, as a plan that is outvoted stands for its rival.
+    let revised = plans.iter().filter(|it| touched.contains(&it.plan)).map(|it| it.name.clone());
+    let revised = HashSet::<_>::from_iter(revised);
     // A snapshot for each of many revisions would have all the others.
     let mut scopes = HashMap::new();
     for status in plans.iter_mut().filter(|it| revised.contains(&it.name)) {
@@ -61,15 +66,13 @@ fn is_made_again(node: &Inspector, plan: &PlanState) -> bool {
         && !node.plans_named(&plan.header.name).contains(&plan.id)
 }
 
-/// The plans that any revision touches. They go by name, as one that is outvoted stands for its rival.
-fn names_of_revised(plans: &[PlanState]) -> HashSet<String> {
-    let mut ids = HashSet::new();
-    for plan in plans {
-        if let Some(revision) = plan.definition.as_ref().and_then(|it| it.def().revision()) {
-            ids.extend(revision.replaces.iter().map(|it| it.0).chain([revision.of, plan.id]));
-        }
-    }
-    plans.iter().filter(|it| ids.contains(&it.id)).map(|it| it.header.name.clone()).collect()
+/// The ids of the plans that it touches as a revision, with its own.
+fn touched_by(plan: &PlanState) -> Vec<String> {
+    let Some(revision) = plan.definition.as_ref().and_then(|it| it.def().revision()) else {
+        return Vec::new();
+    };
+    let ids = revision.replaces.iter().map(|it| it.0).chain([revision.of, plan.id]);
+    ids.map(|id| id.to_string()).collect()
 }
 
 /// Tell how far a plan has come
@@ -100,10 +103,12 @@ impl Api {
 
     /// All but filed plans that are not among the `latest`, and the number of accepted tasks in those.
     pub async fn recent_plans(&self, latest: usize) -> Result<(Vec<PlanStatus>, [u64; 2])> {
-        let take = move |node: &Inspector| Ok((node.recent_states(latest), Facts::of(node)));
-        let view = self.study(true, take, |((plans, earlier), facts), as_of| {
-            (statuses(plans, &facts, as_of), earlier)
-        });
+        let view = self.study_plans(
+            true,
+            move |node| node.recent_plans(latest),
+            |node, plans| (plans, Facts::of(node)),
+            |(plans, facts), as_of| statuses(plans, &facts, as_of),
+        );
         Ok(view.await?.answer)
     }
 }
@@ -386,7 +391,7 @@ pub async fn failures(
 pub async fn flags(State(api): State<Api>, Query(query): Query<FlagsQuery>) -> Answer<Page<Flag>> {
     let limit = extract::page_size(query.limit)?;
     let _turn = api.bulk_turn().await;
-    let take = |node: &Inspector| Ok((node.plan_states(), node.catalog()));
+    let take = |node: &Inspector| Ok((node.flagged_states(), node.catalog()));
     let found = api.study(query.stale, take, move |(plans, catalog), _| {
         flagged_names(&plans, &catalog, &query.after.unwrap_or_default(), limit)
     });

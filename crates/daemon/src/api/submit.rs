@@ -147,10 +147,21 @@ impl Api {
         let work = u64::from(plan.task_count()) * BYTES_A_TASK;
         let (outputs, plan) =
             self.turns.plan_threads.run(work, move || (plan.outputs_outline().clone(), plan)).await;
-        let rivals = move |node: &Node, now| node.inspect(now).definitions_within(&outputs);
-        let rivals = self.handle.peek(rivals).await?;
-        let work = if rivals.is_empty() { work } else { u64::MAX };
-        Ok(self.turns.plan_threads.run(work, move || Submission::new(plan, &rivals)).await)
+        let rivals = move |node: &Node, now| node.inspect(now).plans_within(&outputs);
+        let mut rivals = self.handle.peek(rivals).await?;
+        let mut submission = self.turns.plan_threads.run(work, || Submission::new(plan)).await;
+        while !rivals.is_empty() {
+            let take = move |node: &Node, now| {
+                let node = node.inspect(now);
+                let ids = node.take_turn_of(&mut rivals).into_iter();
+                (Vec::from_iter(ids.filter_map(|id| Some((id, node.plan(id)?.clone())))), rivals)
+            };
+            let some;
+            (some, rivals) = self.handle.peek(take).await?;
+            let compare = move || submission.compared_with(&some);
+            submission = self.turns.plan_threads.run(u64::MAX, compare).await;
+        }
+        Ok(submission)
     }
 
     /// The plan must be checked and compact.

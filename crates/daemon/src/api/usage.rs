@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -46,14 +47,21 @@ pub async fn preview_release(
 ) -> Answer<ReleasePreview> {
     decrees::check_release(&names, &prefixes)?;
     let _turn = api.bulk_turn().await;
-    let take = |node: &Inspector| Ok((node.catalog(), node.plan_states()));
     // Like the release itself, it does not wait for the node to catch up.
     let texts = [&names[..], &prefixes].concat();
     let later = api.rows(true, texts, |node, text: String| node.later_readers(&text)).await?.answer;
-    let preview = api.study(true, take, move |(catalog, plans), _| {
-        let (names, mut first) = (BTreeSet::from_iter(names), BTreeSet::new());
-        let mut preview = ReleasePreview::default();
-        catalog.visit(&names, &prefixes, |item, is_first| {
+    let released = Arc::new((BTreeSet::from_iter(names), prefixes));
+    let asked = released.clone();
+    let readers = move |plans: Vec<PlanState>, _: &_| {
+        let readers = plans.iter().filter(|plan| still_reads(plan, &asked.0, &asked.1));
+        readers.map(|plan| plan.header.name.clone()).collect()
+    };
+    let readers = api.study_plans(true, |node| (node.all_plans(), ()), |_, plans| plans, readers);
+    let (readers, ()) = readers.await?.answer;
+    let take = |node: &Inspector| Ok(node.catalog());
+    let preview = api.study(true, take, move |catalog, _| {
+        let (mut preview, mut first) = (ReleasePreview::default(), BTreeSet::new());
+        catalog.visit(&released.0, &released.1, |item, is_first| {
             preview.datasets += u64::from(is_first);
             preview.bytes += item.blob.size;
             first.insert(item.name.to_string());
@@ -61,9 +69,7 @@ pub async fn preview_release(
                 first.pop_last();
             }
         });
-        let readers = plans.iter().filter(|plan| still_reads(plan, &names, &prefixes));
-        let readers = readers.map(|plan| plan.header.name.clone());
-        let read_by = readers.chain(BTreeSet::from_iter(later)).collect();
+        let read_by = readers.into_iter().chain(BTreeSet::from_iter(later)).collect();
         ReleasePreview { examples: Vec::from_iter(first), read_by, ..preview }
     });
     Ok(Json(preview.await?))

@@ -25,10 +25,6 @@ pub const MAX_HOLES: usize = 16;
 pub const MAX_PLAN_BYTES: usize = 128 << 20;
 /// The most memory that a plan which is submitted now may take on a node.
 pub const MAX_PLAN_MEMORY: usize = 192 << 20;
-/// A plan that takes more memory than this is *heavy*.
-pub const LIGHT_PLAN_MEMORY: usize = 4 << 20;
-/// The most memory of all the heavy plans that are not yet filed. It leaves a node of 1 GB room to open one.
-pub const MAX_HEAVY_MEMORY: usize = 384 << 20;
 /// The longest runtime or deadline: a century, so that sums of times cannot overflow.
 pub const MAX_SPAN: Millis = 100 * 365 * 86_400_000;
 /// The largest estimate of an output, so that a plan's total cannot overflow.

@@ -10,6 +10,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::template::Template;
 use super::{Block, Plan};
@@ -40,11 +41,36 @@ struct Packed {
     bytes: Box<[u8]>,
     fleet: Arc<Fleet>,
     blocks: Option<Box<[Block]>>,
-    /// Every name that the plan makes or reads has one of these between its slashes.
-    marks: Vec<String>,
-    /// Those that the names which it makes need. Every sol's plan reads the same maps, and asking
-    /// who makes a map must not wake them all.
-    output_marks: Vec<String>,
+    /// For the names that the plan makes. Every sol's plan reads the same maps, and asking who makes
+    /// a map must not wake them all.
+    outputs: Sieve,
+    /// For those that it reads.
+    inputs: Sieve,
+}
+
+/// Lets certain names through, and few others.
+#[derive(Debug)]
+enum Sieve {
+    /// Each name has one of these between its slashes.
+    Marks(Vec<String>),
+    /// Sorted. Rows need have nothing in common, and a table is too slow to wake for another's name.
+    Hashes(Box<[u64]>),
+}
+
+impl Sieve {
+    fn of_names<'n>(names: impl Iterator<Item = &'n str>) -> Self {
+        let mut hashes = Vec::from_iter(names.map(|name| xxh3_64(name.as_bytes())));
+        hashes.sort_unstable();
+        hashes.dedup();
+        Self::Hashes(hashes.into())
+    }
+
+    fn passes(&self, name: &str) -> bool {
+        match self {
+            Self::Marks(marks) => marks.iter().any(|mark| has(name, mark)),
+            Self::Hashes(hashes) => hashes.binary_search(&xxh3_64(name.as_bytes())).is_ok(),
+        }
+    }
 }
 
 impl Dozing {
@@ -61,10 +87,10 @@ impl Dozing {
     /// Readies it to doze, if that has not been done. `encodings` gives those to choose from.
     pub fn pack(&self, fleet: &Arc<Fleet>, encodings: impl FnOnce() -> Vec<Vec<u8>>) {
         self.packed.get_or_init(|| {
-            let (marks, output_marks) = marks(self)?;
+            let [outputs, inputs] = sieves(self)?;
             let bytes = encodings().into_iter().find(|it| Plan::from_bytes(it, fleet).is_ok())?;
             let blocks = (self.blocks().len() <= MOST_BLOCKS).then(|| self.blocks().into());
-            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), blocks, marks, output_marks })
+            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), blocks, outputs, inputs })
         });
     }
 
@@ -94,6 +120,11 @@ impl Dozing {
         self.awake.get().map(|plan| &**plan)
     }
 
+    /// Whether it was to doze, and cannot.
+    pub fn is_sleepless(&self) -> bool {
+        self.packed.get().is_some_and(Option::is_none)
+    }
+
     /// Whether something wakes it whenever it dozes.
     pub fn is_restless(&self) -> bool {
         self.awake().is_some() && self.times_found_awake >= RESTLESS
@@ -114,18 +145,18 @@ impl Dozing {
     }
 
     pub fn producer(&self, name: &str) -> Option<u32> {
-        self.may_name(name, |packed| &packed.output_marks).then(|| Plan::producer(self, name))?
+        self.may_name(name, |packed| &packed.outputs).then(|| Plan::producer(self, name))?
     }
 
     pub fn consumers(&self, name: &str, found: impl FnMut(Range<u32>, u32)) {
-        if self.may_name(name, |packed| &packed.marks) {
+        if self.may_name(name, |packed| &packed.inputs) {
             Plan::consumers(self, name, found);
         }
     }
 
-    fn may_name(&self, name: &str, marks: impl Fn(&Packed) -> &[String]) -> bool {
+    fn may_name(&self, name: &str, sieve: impl Fn(&Packed) -> &Sieve) -> bool {
         let packed = self.packed.get().and_then(Option::as_ref);
-        packed.is_none_or(|packed| marks(packed).iter().any(|mark| has(name, mark)))
+        packed.is_none_or(|packed| sieve(packed).passes(name))
     }
 }
 
@@ -152,23 +183,21 @@ fn has(name: &str, mark: &str) -> bool {
     name.as_bytes().split(|&byte| byte == b'/').any(|part| part == mark.as_bytes())
 }
 
-/// The marks of all the plan's names, and of its outputs.
-fn marks(plan: &Plan) -> Option<(Vec<String>, Vec<String>)> {
-    let outlines: [Vec<_>; 2];
-    let [inputs, outputs]: [Vec<&str>; 2] = if let Some(table) = &plan.table {
-        let tasks = 0..plan.task_count();
-        let inputs = tasks.clone().flat_map(|task| table.inputs(task));
-        [inputs.collect(), tasks.map(|task| table.name(task)).collect()]
-    } else {
-        let (blocks, inputs) = (plan.templates.iter(), plan.input_templates());
-        outlines = [inputs.map(outline).collect(), blocks.map(|b| outline(&b.name)).collect()];
-        outlines.each_ref().map(|outlines| outlines.iter().map(String::as_str).collect())
-    };
+/// For the plan's outputs, and for its inputs.
+fn sieves(plan: &Plan) -> Option<[Sieve; 2]> {
+    if let Some(table) = &plan.table {
+        return Some([table.names(), table.input_texts()].map(|it| Sieve::of_names(it.all())));
+    }
+    let (blocks, inputs) = (plan.templates.iter(), plan.input_templates());
+    let outlines: [Vec<_>; 2] =
+        [inputs.map(outline).collect(), blocks.map(|block| outline(&block.name)).collect()];
+    let [inputs, outputs] =
+        outlines.each_ref().map(|it| Vec::from_iter(it.iter().map(String::as_str)));
     let marks = cover([&inputs[..], &outputs].concat())?;
     let first_mark = |name: &&str| marks.iter().find(|mark| has(name, mark));
     let needed: BTreeSet<_> = outputs.iter().filter_map(first_mark).collect();
     let output_marks = needed.into_iter().cloned().collect();
-    Some((marks, output_marks))
+    Some([output_marks, marks].map(Sieve::Marks))
 }
 
 /// Takes the commonest fixed parts between slashes, such as `sol-3`, until every name has one.

@@ -402,6 +402,7 @@ fn small_limits(dice: &mut Dice) -> SizeLimits {
         step_tasks: dice.pick(&[3, 100]),
         wants: 32,
         round_tasks: 16,
+        plan_bytes: SizeLimits::REAL.plan_bytes,
         filed_after: MINUTE,
         repeats_ahead: MINUTE,
     }

@@ -1,7 +1,7 @@
 //! What a node keeps in mind of the plans that are [filed](crate::ledger::cabinet): enough to tell
 //! which of them a name concerns, and so to read only those.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::{LazyCell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::known::Known;
+use super::weights::{Scale, Tally};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::io::Lease;
@@ -56,7 +57,10 @@ type Dated = Vec<(Millis, PlanId)>;
 pub struct Filed {
     cabinet: Cabinet,
     fleet: Arc<Fleet>,
-    pub lookups: Lookups<PlanId, Known>,
+    pub(super) lookups: Lookups<PlanId, Known>,
+    /// Of those.
+    weights: RefCell<Tally>,
+    scale: Scale,
     /// These go on listing a plan that is taken back into memory.
     pub(super) makers: Register,
     pub(super) names: Register,
@@ -75,7 +79,7 @@ pub struct Filed {
 }
 
 impl Filed {
-    pub fn new(cabinet: Cabinet, fleet: Arc<Fleet>) -> Self {
+    pub fn new(cabinet: Cabinet, fleet: Arc<Fleet>, scale: Scale) -> Self {
         let (file_digest, lookups, makers, names, awaited, needed, stalled, by_homes, plans, tasks) =
             Default::default();
         Self {
@@ -83,6 +87,8 @@ impl Filed {
             fleet,
             file_digest,
             lookups,
+            weights: RefCell::default(),
+            scale,
             makers,
             names,
             awaited,
@@ -98,7 +104,27 @@ impl Filed {
 
     pub(super) fn refit(&mut self, fleet: Arc<Fleet>) {
         (self.fleet, self.file_digest) = (fleet, OnceCell::new());
-        self.lookups = Lookups::default();
+        (self.lookups, self.weights) = Default::default();
+    }
+
+    /// Lets go of the plans that no question has needed for a while.
+    pub fn end_round(&mut self) {
+        self.lookups.end_round();
+        for id in self.read_ids() {
+            if self.lookups.get_mut(&id).is_none() {
+                self.weights.get_mut().remove(id);
+            }
+        }
+    }
+
+    /// Those that questions have brought into memory, if they count.
+    pub(super) fn read_ids(&self) -> Vec<PlanId> {
+        self.weights.borrow().ids()
+    }
+
+    /// What those take while they are awake.
+    pub(super) fn read_bytes(&self) -> usize {
+        self.weights.borrow().total
     }
 
     pub fn len(&self) -> usize {
@@ -175,7 +201,16 @@ impl Filed {
 
     #[inline(never)]
     pub(super) fn get(&self, id: PlanId) -> Option<&Known> {
-        self.lookups.get_or_read(id, || self.read(id))
+        self.lookups.get_or_read(id, || {
+            let mut known = self.read(id)?;
+            let bytes = known.plan.memory_bytes();
+            // One name can lie in the outline of every sol's plan.
+            if self.scale.counts(bytes) && self.read_bytes() > self.scale.of_turn() {
+                known.doze(&self.fleet);
+            }
+            self.weights.borrow_mut().add(id, bytes, self.scale);
+            Some(known)
+        })
     }
 
     pub(super) fn get_mut(&mut self, id: PlanId) -> Option<&mut Known> {
@@ -238,6 +273,7 @@ impl Filed {
     pub(super) fn take(&mut self, id: PlanId) -> Option<Known> {
         let known = self.lookups.remove(&id).or_else(|| self.read(id))?;
         crate::cover!("a filed plan is taken back");
+        self.weights.get_mut().remove(id);
         let dated = self.by_homes.get_mut(&known.header.homes)?;
         if let Ok(place) = dated.binary_search(&(known.header.submitted, id)) {
             dated.remove(place);

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::Directory;
 use super::deadlines::EXACT_DEADLINES;
 use super::fitting::fits;
 use super::lending::{Amendment, Loans, Need, pieces};
 use super::rivals::by_new_rule;
 use super::voids::Voids;
+use super::{Directory, OLD};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Shared, ranges_of};
@@ -170,6 +170,11 @@ impl Known {
             .into_iter()
             .flat_map(Plan::blocks)
             .filter(move |block| age / 2 < block.deadline)
+    }
+
+    /// Whether all its tasks are long overdue.
+    pub fn is_old(&self, now: Millis) -> bool {
+        self.header.submitted.saturating_add(OLD) < now && self.live_blocks(now).next().is_none()
     }
 
     pub fn blocks_awake(&self) -> u64 {

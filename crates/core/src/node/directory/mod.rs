@@ -18,6 +18,7 @@ mod rounds;
 mod series;
 mod standing;
 mod voids;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -38,6 +39,7 @@ use self::rivals::Rivals;
 pub use self::rivals::is_backed;
 use self::series::Calendar;
 pub use self::standing::{Chain, Numbers, Standing, is_stopped_alone};
+use self::weights::{Scale, Weights};
 use super::context::Context;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 use crate::ledger::runs::digest_of;
@@ -77,6 +79,8 @@ pub struct Directory {
     pub has_held_back: bool,
     /// False only if no plan, in memory or filed, is a revision.
     pub has_revisions: bool,
+    pub scale: Scale,
+    pub weights: Weights,
     pub lending: Lending,
     pub homes: Homes,
     pub standing: Standing,
@@ -98,9 +102,12 @@ impl Directory {
     pub fn new(cx: &Context) -> Self {
         let (plans, open, makers, readers, named, undefined, early) = Default::default();
         let (lending, homes, standing, rivals, calendar) = Default::default();
+        let scale = Scale::of(&cx.limits);
         Self {
             plans,
-            filed: Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone()),
+            filed: Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone(), scale),
+            scale,
+            weights: Weights::default(),
             open,
             makers,
             readers,
@@ -150,6 +157,7 @@ impl Directory {
     pub fn file(&mut self, id: PlanId, entry: &Entry<'_>) {
         self.close(id);
         let known = self.plans.remove(&id).expect("only a plan in memory is filed");
+        self.weights.unfiled.remove(id);
         self.makers.remove(known.plan.outputs_outline(), id);
         self.named.remove(&(NameKey::of(&known.header.name), id));
         self.filed.add(id, entry);
@@ -160,6 +168,7 @@ impl Directory {
         if !self.plans.contains_key(&id)
             && let Some(known) = self.filed.take(id)
         {
+            self.weights.unfiled.add(id, known.plan.memory_bytes(), self.scale);
             self.plans.insert(id, known);
         }
     }
@@ -178,6 +187,8 @@ impl Directory {
         self.take_back(id);
         self.announce(id, &known.header.name);
         self.undefined.remove(&id);
+        self.weights.waiting.remove(&id);
+        self.weights.unfiled.add(id, known.plan.memory_bytes(), self.scale);
         self.makers.insert(known.plan.outputs_outline(), id);
         self.readers.insert(known.plan.inputs_outline(), id);
         self.open.insert(id, known.plan.inputs_outline().clone());
@@ -217,10 +228,7 @@ impl Directory {
     /// The open plans that a round of chores looks at, at this mission time. Those whose inputs never
     /// come or whose work is put off pile up, so the ones that are long overdue take turns.
     pub fn open_in_turn(&self, now: Millis) -> impl Iterator<Item = (PlanId, &Known)> {
-        let is_old = move |known: &Known| {
-            known.header.submitted.saturating_add(OLD) < now
-                && known.live_blocks(now).next().is_none()
-        };
+        let is_old = move |known: &Known| known.is_old(now);
         let old = self.open().filter(|(_, known)| is_old(known)).count() as u64;
         let turns = old.div_ceil(OLD_A_TURN).max(1);
         // Drawn afresh each time, since the nights or the chores could keep step with a rota.
@@ -242,7 +250,7 @@ impl Directory {
             .into_iter()
     }
 
-    /// The plans that this node has heard of, and whose definitions are not here.
+    /// The plans that this node has heard of, and whose definitions are not here or wait for memory.
     pub fn undefined(&self) -> impl Iterator<Item = PlanId> {
         self.undefined.iter().copied()
     }

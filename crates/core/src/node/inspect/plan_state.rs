@@ -200,7 +200,7 @@ impl Inspector<'_> {
         })
     }
 
-    /// Oldest first.
+    /// Oldest first. It has all definitions in memory at once.
     pub fn plan_states(&self) -> Vec<PlanState> {
         self.bare_states().into_iter().map(|state| self.defined(state)).collect()
     }
@@ -217,12 +217,23 @@ impl Inspector<'_> {
         ids.filter_map(|id| self.bare_state(id)).collect()
     }
 
-    /// As [`Self::plan_states`], but it may leave out any finished plan that is not among the `latest`
+    /// Those that have a flagged task, which are never filed.
+    pub fn flagged_states(&self) -> Vec<PlanState> {
+        let has_flag = |state: &PlanState| state.cells().iter().any(|(_, cell)| cell.flagged());
+        self.unfiled_states().into_iter().filter(has_flag).map(|it| self.defined(it)).collect()
+    }
+
+    /// Oldest first.
+    pub fn all_plans(&self) -> Vec<PlanId> {
+        self.headers().into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// As [`Self::all_plans`], but it may leave out any finished plan that is not among the `latest`
     /// of them. Gives the numbers of tasks and of late ones in those too, which are all accepted, and
     /// none flagged, withdrawn or outdated.
-    pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, [u64; 2]) {
+    pub fn recent_plans(&self, latest: usize) -> (Vec<PlanId>, [u64; 2]) {
         if self.taint().has_flags() {
-            return (self.plan_states(), [0; 2]);
+            return (self.all_plans(), [0; 2]);
         }
         let filed = &self.node.plans.filed;
         let recent = filed.by_homes().flat_map(|(_, dated)| dated.iter().rev().take(latest));
@@ -235,15 +246,17 @@ impl Inspector<'_> {
         let shown: u64 = states.iter().map(|state| u64::from(state.header.tasks)).sum();
         states.extend(self.unfiled_states());
         states.sort_unstable_by_key(|state| (state.header.submitted, state.id));
-        (
-            states.into_iter().map(|state| self.defined(state)).collect(),
-            [filed.task_count() - shown, late],
-        )
+        (states.iter().map(|state| state.id).collect(), [filed.task_count() - shown, late])
     }
 
     /// How many plans do not doze. The node's memory follows this.
     pub fn plans_awake(&self) -> usize {
         self.node.plans.in_memory().filter(|(_, known)| known.plan.awake().is_some()).count()
+    }
+
+    /// The memory of the large plans that do not doze, filed or not.
+    pub fn plan_bytes_awake(&self) -> usize {
+        self.node.plans.bytes_awake()
     }
 
     fn bare_state(&self, id: PlanId) -> Option<PlanState> {

@@ -66,9 +66,20 @@ impl<'a> Inspector<'a> {
     }
 
     /// Every plan that makes a name in the outline is among these.
-    pub fn definitions_within(&self, outline: &Outline) -> Vec<(PlanId, Arc<Plan>)> {
-        let makers = self.node.plans.makers_under(outline.prefixes());
-        makers.into_iter().map(|id| (id, self.node.plans[&id].plan.clone())).collect()
+    pub fn plans_within(&self, outline: &Outline) -> Vec<PlanId> {
+        self.node.plans.makers_under(outline.prefixes()).into_vec()
+    }
+
+    /// Takes the first of these, and as many more as may be in memory at once.
+    pub fn take_turn_of(&self, plans: &mut Vec<PlanId>) -> Vec<PlanId> {
+        let (known, mut bytes) = (&self.node.plans, 0);
+        let is_taken = |id: &&PlanId| {
+            let has_room = bytes <= known.scale.of_turn();
+            let known = has_room.then(|| known.get(id)).flatten();
+            bytes += known.map_or(0, |it| it.plan.memory_bytes());
+            has_room
+        };
+        plans.drain(..plans.iter().take_while(is_taken).count()).collect()
     }
 
     pub fn plan(&self, id: PlanId) -> Option<&'a Arc<Plan>> {

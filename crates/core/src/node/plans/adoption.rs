@@ -17,9 +17,12 @@ use crate::node::shelf::{Place, Stored};
 use crate::node::signals::Signal;
 use crate::pack::SharedManifest;
 use crate::plan::Plan;
+use crate::time::{HOUR, Millis};
 
 /// Making a name and looking it up takes as long as matching this many against a plan.
 const LOOKUP_COST: u64 = 2;
+/// By then a node has the other plans that came with one, and so agrees with its peers on the oldest.
+const PATIENCE: Millis = HOUR;
 
 impl PlansMut<'_> {
     /// Files a new plan, mints its tokens and takes it up.
@@ -42,10 +45,43 @@ impl PlansMut<'_> {
             }
             return;
         }
-        let read = |bytes: Vec<u8>| Plan::from_bytes(&bytes, &self.cx.fleet).ok();
-        let plan = self.cx.ledger.definitions(id).find_map(read);
-        if let Some(plan) = plan {
-            self.adopt(id, Known::new(Arc::new(plan), header, &self.cx.fleet));
+        if !self.plans.weights.waiting.contains_key(&id)
+            && let Some(plan) = self.read_definition(id)
+        {
+            match self.has_room_for(id, plan.memory_bytes()) {
+                true => self.adopt(id, Known::new(Arc::new(plan), header, &self.cx.fleet)),
+                false => {
+                    _ = self.plans.weights.waiting.insert(id, (plan.memory_bytes(), self.cx.now))
+                }
+            }
+        }
+    }
+
+    fn read_definition(&self, id: PlanId) -> Option<Plan> {
+        self.cx.ledger.definitions(id).find_map(|it| Plan::from_bytes(&it, &self.cx.fleet).ok())
+    }
+
+    /// A plan that is over can doze.
+    fn has_room_for(&self, id: PlanId, bytes: usize) -> bool {
+        let is_over =
+            |it: &Shared<Header>| self.cx.ledger.all_tasks(id, 0..it.tasks, TaskCell::is_over);
+        self.plans.limit_passed_by(bytes).is_none()
+            || self.cx.ledger.header(id).is_some_and(is_over)
+    }
+
+    /// Takes up the oldest waiting plan for which there is room. Witnesses that are full of different
+    /// plans could finish none, so after a while the oldest of all may pass the limit, if no other has.
+    pub fn open_waiting_plan(&mut self) {
+        let mut waiting = Vec::from_iter(self.plans.weights.waiting.clone());
+        waiting.sort_by_key(|&(id, _)| self.cx.ledger.header(id).map(|header| header.submitted));
+        let fitting = waiting.iter().find(|&&(id, (bytes, _))| self.has_room_for(id, bytes));
+        let oldest = waiting.first().filter(|&&(_, (_, since))| {
+            self.cx.now >= since + PATIENCE && !self.plans.is_overdrawn()
+        });
+        let Some(&(id, _)) = oldest.or(fitting) else { return };
+        self.plans.weights.waiting.remove(&id);
+        if let Some((plan, header)) = self.read_definition(id).zip(self.cx.ledger.header(id)) {
+            self.adopt(id, Known::new(Arc::new(plan), header.clone(), &self.cx.fleet));
         }
     }
 

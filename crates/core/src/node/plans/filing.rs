@@ -191,7 +191,7 @@ impl PlansMut<'_> {
     }
 
     pub fn forget_lookups(&mut self) {
-        self.plans.filed.lookups.end_round();
+        self.plans.filed.end_round();
         self.cx.ledger.forget_lookups();
     }
 

@@ -55,7 +55,9 @@ impl PlansMut<'_> {
                 return None;
             }
             for (tasks, block) in known.plan.by_block(tasks).filter(|_| cell.accepted.is_empty()) {
-                inputs += tasks.len() as u64 * u64::from(block.input_count);
+                // A cancelled task holds nothing back, and a retry is news.
+                let held = if cell.cancelled() { 0..0 } else { tasks };
+                inputs += held.len() as u64 * u64::from(block.input_count);
                 if !is_at_rest(cell)
                     || inputs > MOST_INPUTS
                     || !is_stopped(cell) && Chances::of(self.cx, [].into()).may_strand(block)
@@ -64,7 +66,7 @@ impl PlansMut<'_> {
                 {
                     return None;
                 }
-                open.push((tasks, cell));
+                open.push((held, cell));
             }
         }
         let mut all = BatchId::covering(plan, 0..known.header.tasks);

@@ -154,6 +154,13 @@ impl PlansMut<'_> {
             if due > self.cx.sure_time() {
                 return Some(due);
             }
+            let bytes = known.plan.memory_bytes();
+            let is_early = self.cx.mission_time() < known.header.submitted;
+            if self.plans.limit_passed_by(bytes).is_some()
+                || is_early && !self.plans.has_spare_room_for(bytes)
+            {
+                break;
+            }
             // An old repeat may have been made, and its definition not be here.
             let is_old = number < chain.first_open(self.cx.mission_time());
             let is_new =

@@ -419,7 +419,8 @@ impl StorageMut<'_> {
         let (releases, cx) = (&mut self.storage.releases, &mut *self.cx);
         let missing = BTreeSet::from_iter(self.plans.undefined());
         releases.undefined.retain(|plan, _| missing.contains(plan));
-        releases.is_blind = false;
+        // A plan that only waits for memory is sure to be read.
+        releases.is_blind = !self.plans.weights.waiting.is_empty();
         for plan in missing {
             let (since, ticket) = releases.undefined.entry(plan).or_insert((cx.now, None));
             if ticket.is_none() && asks {

@@ -240,9 +240,9 @@ fn late_tasks_still_count_once_their_plan_is_filed() -> Outcome {
     world.connect_all(&all, FAST);
     world.run_until(4 * SOL)?;
     for _ in 0..2 {
-        let (states, left_out) = look(&world, lander).recent_states(0);
+        let (states, left_out) = look(&world, lander).recent_plans(0);
         assert_eq!((states.len(), left_out), (0, [5, 5]));
-        assert_eq!(look(&world, lander).recent_states(1).1, [0, 0]);
+        assert_eq!(look(&world, lander).recent_plans(1).1, [0, 0]);
         world.inject(lander, FaultKind::Crash { lasting: HOUR / 60 });
         world.run_for(HOUR)?;
     }
@@ -253,7 +253,7 @@ fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
     let world = unfinished("")?;
     for node in world.scenario().fleet.ids() {
         assert!(look(&world, node).unfiled_states().is_empty());
-        assert_eq!(look(&world, node).recent_states(0).0.len(), 1, "it does not count as finished");
+        assert_eq!(look(&world, node).recent_plans(0).0.len(), 1, "it does not count as finished");
     }
     Ok(world)
 }

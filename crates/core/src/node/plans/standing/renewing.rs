@@ -82,7 +82,9 @@ impl PlansMut<'_> {
                 Some((same, renewal)) if same == sources => renewal,
                 _ => self.plans.renewal(self.cx, &old, &old, &sources, findings),
             };
-            if !self.would_read_otherwise(id, &renewal) && !self.copies_miss_redo(id, &renewal) {
+            if !self.would_read_otherwise(id, &renewal) && !self.copies_miss_redo(id, &renewal)
+                || self.plans.limit_passed_by(old.memory_bytes()).is_some()
+            {
                 wanted.insert(id, (sources, renewal));
                 continue;
             }
