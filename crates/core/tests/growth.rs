@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "nodes/bench.rs"]
 mod bench;
+#[path = "growth/steps.rs"]
+mod steps;
 
 use std::alloc::System;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -128,6 +130,20 @@ fn a_named_task_of_a_revised_plan_is_found_without_spelling_out_the_others() {
         let cost = allocated(|| found = kin.latest_meant(&["sum/1".into()]).unwrap());
         assert!(found.iter().any(|it| it.plain == "sum/1" && it.task.plan != plan));
         cost.allocations as u64
+    });
+}
+
+#[test]
+fn a_revision_past_the_limit_is_refused_before_the_rest_is_compared() {
+    check_growth(8_000, 2, |tasks| {
+        let file =
+            |library: &str| plan(vec![block("t", tasks, &[&format!("{library}/{{1..250}}")])]);
+        let mut bench = Bench::new();
+        let (plan, file) =
+            (bench.submit(0, &file("old")), Plan::new(file("new"), &bench.fleet).unwrap());
+        let kin = node(&bench).kin(plan, Some(&file)).unwrap();
+        let refuse = || assert!(kin.revise(&file).unwrap_err().cause.contains("more than 2000000"));
+        allocated(refuse).allocations as u64
     });
 }
 

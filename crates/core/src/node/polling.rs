@@ -18,6 +18,7 @@ impl Node {
         self.transport_mut().publish_waits_in_time();
         self.work_mut().claim_from_vanished_in_time();
         self.plans_mut().repeat_in_time();
+        self.plans_mut().work_off_voids();
         self.deliver();
         self.storage_mut().take_up_queued();
         self.storage_mut().lend_in_time();
@@ -66,6 +67,7 @@ impl Node {
         self.names_mut().note_offers();
         self.cx.ledger.write_changes(&mut self.cx.step.writes);
         self.storage.note_told();
+        self.plans_mut().end_step_of_voids();
         self.plans.doze_to_fit(&self.cx);
         std::mem::take(&mut self.cx.step)
     }

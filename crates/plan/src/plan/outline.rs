@@ -4,6 +4,7 @@ mod folders;
 
 use std::collections::BTreeSet;
 
+pub use self::folders::Bookmark;
 use super::Plan;
 use super::template::Template;
 

@@ -17,6 +17,7 @@ mod rivals;
 mod rounds;
 mod series;
 mod standing;
+mod voiding;
 mod voids;
 mod weights;
 
@@ -39,6 +40,8 @@ use self::rivals::Rivals;
 pub use self::rivals::is_backed;
 use self::series::Calendar;
 pub use self::standing::{Chain, Numbers, Standing, is_stopped_alone};
+pub use self::voiding::Backlog;
+use self::voiding::Voiding;
 use self::weights::{Scale, Weights};
 use super::context::Context;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
@@ -81,6 +84,7 @@ pub struct Directory {
     pub has_revisions: bool,
     pub scale: Scale,
     pub weights: Weights,
+    pub voiding: Voiding,
     pub lending: Lending,
     pub homes: Homes,
     pub standing: Standing,
@@ -108,6 +112,7 @@ impl Directory {
             filed: Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone(), scale),
             scale,
             weights: Weights::default(),
+            voiding: Voiding::default(),
             open,
             makers,
             readers,

@@ -10,7 +10,9 @@ use std::ops::Range;
 use super::PlansMut;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::task::{Marks, Skip, TaskCell};
+use crate::node::directory::Backlog;
 use crate::node::signals::Signal;
+use crate::plan::Bookmark;
 
 impl PlansMut<'_> {
     /// Voids the names that a new seal leaves out.
@@ -20,7 +22,7 @@ impl PlansMut<'_> {
         let mut readers = self.plans.readers_under(&seal.prefix);
         readers.extend(self.plans.filed.readers_under(&seal.prefix));
         for plan in readers {
-            self.apply_seals(&prefixes, plan);
+            self.apply_seals(prefixes.clone(), plan, Bookmark::default());
         }
     }
 
@@ -30,16 +32,46 @@ impl PlansMut<'_> {
             return;
         }
         let prefixes = self.names.seals().around(self.plans[&plan].plan.inputs_outline());
-        self.apply_seals(&prefixes, plan);
+        self.apply_seals(prefixes, plan, Bookmark::default());
         let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
         for other in suppliers.into_iter().filter(|&id| id != plan) {
             self.void_skipped(other, 0..self.plans[&other].plan.task_count(), Some(plan));
         }
     }
 
-    fn apply_seals(&mut self, prefixes: &BTreeSet<String>, plan: PlanId) {
+    /// Voids what earlier steps had no room for, while this one has.
+    pub fn work_off_voids(&mut self) {
+        while !self.plans.voiding.is_spent(&self.cx.limits) {
+            match self.plans.voiding.backlogs.pop_front() {
+                None => break,
+                Some(Backlog::Inputs(plan, prefixes, from)) => {
+                    self.apply_seals(prefixes, plan, from)
+                }
+                Some(Backlog::Outputs(tasks, only)) => {
+                    for Range { start, end } in tasks {
+                        self.void_outputs(start.plan, start.index..end.index, only);
+                    }
+                }
+            }
+            crate::cover!("names are voided over several steps");
+        }
+    }
+
+    /// Asks for another step if any names are left to void.
+    pub fn end_step_of_voids(&mut self) {
+        self.plans.voiding.names = 0;
+        if !self.plans.voiding.backlogs.is_empty() {
+            self.cx.wake_at(self.cx.now + 1);
+        }
+    }
+
+    fn apply_seals(&mut self, prefixes: BTreeSet<String>, plan: PlanId, from: Bookmark) {
         let known = self.plans.get(&plan).filter(|known| !known.open_batches.is_empty());
-        let Some(mut inputs) = known.map(|known| known.plan.inputs_in(prefixes)) else { return };
+        let Some(known) = known else { return };
+        let room = self.plans.voiding.room(&self.cx.limits);
+        let (mut inputs, rest) = known.plan.inputs_in(&prefixes, from, room);
+        self.plans.voiding.names += inputs.len();
+        self.plans.voiding.backlogs.extend(rest.map(|from| Backlog::Inputs(plan, prefixes, from)));
         inputs.retain(|name| {
             self.lookup().sealed_out(name).is_some() && self.plans.producer_of(name).is_none()
         });
@@ -54,21 +86,27 @@ impl PlansMut<'_> {
         let Some(known) = self.plans.get(&plan) else { return };
         let end = tasks.end.min(known.plan.task_count());
         let tasks = tasks.start.min(end)..end;
-        let (mut names, mut concerned) = (Vec::new(), self.names.stand_ins(plan, tasks.clone()));
-        let cells = self.cx.ledger.tasks(plan, tasks);
-        for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
-            if cell.skipped() {
-                names.extend(tasks.clone().map(|task| known.plan.name(task)));
-            }
-            concerned.push(tasks);
-        }
-        if !names.is_empty() {
-            self.cx.signal(Signal::DidWithoutInput);
+        let mut concerned = self.names.stand_ins(plan, tasks.clone());
+        let cells = self.cx.ledger.tasks(plan, tasks.clone());
+        concerned.extend(cells.filter(|(_, cell)| cell.skip() != Skip::NEVER).map(|it| it.0));
+        if concerned.is_empty() {
+            return;
         }
         for tasks in concerned {
             self.pass_over_lost_runs(plan, tasks.clone());
             self.cx.signal(Signal::Unskipped(plan, tasks));
         }
+        self.void_outputs(plan, tasks, only);
+    }
+
+    fn void_outputs(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
+        let mut due = Vec::new();
+        for (tasks, _) in self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped()) {
+            due.extend(self.plans.voiding.share_of((plan, tasks), only, &self.cx.limits));
+        }
+        let Some(known) = self.plans.get(&plan).filter(|_| !due.is_empty()) else { return };
+        let names = Vec::from_iter(due.into_iter().map(|task| known.plan.name(task)));
+        self.cx.signal(Signal::DidWithoutInput);
         for name in &names {
             self.void(name, only);
         }

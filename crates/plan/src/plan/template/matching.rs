@@ -22,7 +22,17 @@ impl Template {
         prefix: &str,
         visit: &mut impl FnMut(&str) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        fill_holes(&self.holes, &mut self.head.clone(), 0, prefix, visit)
+        self.starting_from(prefix, 0, &mut |name, _| visit(name))
+    }
+
+    /// The same from the string of that number on. Each comes with its number, and those rise.
+    pub(in crate::plan) fn starting_from<B>(
+        &self,
+        prefix: &str,
+        from: u64,
+        visit: &mut impl FnMut(&str, u64) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        fill_holes(&self.holes, &mut self.head.clone(), (0, 0), (prefix, from), visit)
     }
 
     pub(in crate::plan) fn first_under(&self, prefix: &str) -> Option<String> {
@@ -119,9 +129,7 @@ fn match_holes(
 const WORTH_ASKING: u64 = 512;
 
 fn may_continue(holes: &[Hole], text: &mut String, has_under: &impl Fn(&str) -> bool) -> bool {
-    let free = holes.iter().filter(|hole| hole.source != Source::Repeat);
-    if free.fold(1u64, |count, hole| count.saturating_mul(hole.axis.count().into())) < WORTH_ASKING
-    {
+    if strings_of(holes) < WORTH_ASKING {
         return true;
     }
     let (hole, length) = (&holes[0], text.len());
@@ -136,29 +144,46 @@ fn may_continue(holes: &[Hole], text: &mut String, has_under: &impl Fn(&str) -> 
 }
 
 /// Extends `text` with every value of each hole in turn, for as long as it agrees with `prefix`.
+/// `first` is the number of the first string that begins so.
 fn fill_holes<B>(
     holes: &[Hole],
     text: &mut String,
-    combination: u32,
-    prefix: &str,
-    visit: &mut impl FnMut(&str) -> ControlFlow<B>,
+    (combination, first): (u32, u64),
+    wanted @ (prefix, from): (&str, u64),
+    visit: &mut impl FnMut(&str, u64) -> ControlFlow<B>,
 ) -> ControlFlow<B> {
     let inside = text.starts_with(prefix);
     let Some((hole, later)) = holes.split_first().filter(|_| inside || prefix.starts_with(&**text))
     else {
-        return if inside { visit(text) } else { ControlFlow::Continue(()) };
+        return if inside && first >= from {
+            visit(text, first)
+        } else {
+            ControlFlow::Continue(())
+        };
     };
     let (length, fixed) = (text.len(), hole.position(combination, 0));
-    let positions =
-        if hole.source == Source::Repeat { fixed..fixed + 1 } else { 0..hole.axis.count() };
+    let (positions, strings) = match hole.source {
+        Source::Repeat => (fixed..fixed + 1, 0),
+        _ => {
+            let strings = strings_of(later);
+            ((from.saturating_sub(first) / strings) as u32..hole.axis.count(), strings)
+        }
+    };
     for position in positions {
         text.truncate(length);
         hole.axis.write(position, text);
         text.push_str(&hole.tail);
         let digit = if hole.source == Source::Variable { position * hole.stride } else { 0 };
-        fill_holes(later, text, combination + digit, prefix, visit)?;
+        let place = (combination + digit, first + u64::from(position) * strings);
+        fill_holes(later, text, place, wanted, visit)?;
     }
     ControlFlow::Continue(())
+}
+
+/// How many ways there are to fill them.
+fn strings_of(holes: &[Hole]) -> u64 {
+    let free = holes.iter().filter(|hole| hole.source != Source::Repeat);
+    free.fold(1, |count, hole| count.saturating_mul(hole.axis.count().into()))
 }
 
 /// Gives the combinations that differ from `base` only in these digits, in runs.
