@@ -138,6 +138,7 @@ impl Node {
                 self.plans_mut().header_changed(plan);
             }
             ShardKey::Part(definition, _) => self.plans_mut().open_plan(definition.plan),
+            ShardKey::Gist(plan) => self.plans_mut().gist_heard(plan),
             ShardKey::Takeovers(plan) => self.plans_mut().follow_leader(plan),
             ShardKey::StandingOrders(standing) => {
                 self.plans_mut().follow_orders(standing, 0..=u32::MAX)

@@ -32,6 +32,7 @@ pub struct Submission {
 
 impl Submission {
     pub fn new(plan: Plan) -> Self {
+        plan.likeness();
         Self { apart: BTreeSet::new(), bytes: plan.to_bytes(), plan }
     }
 

@@ -24,7 +24,7 @@ fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -
 /// The header, file and tokens of the plan, as that node has them.
 fn shards_of(plan: PlanId, bench: &Bench, node: usize) -> Disk {
     let is_its = |key: ShardKey| match key {
-        ShardKey::Header(id) => id == plan,
+        ShardKey::Header(id) | ShardKey::Gist(id) => id == plan,
         ShardKey::Part(definition, _) => definition.plan == plan,
         ShardKey::Tasks(batch) => batch.plan == plan,
         _ => false,

@@ -59,6 +59,7 @@ fn a_redo_with_templates_is_of_the_same_file_as_one_that_is_spelled_out() {
             [old.is_same_file(&new, &fleet()), new.is_same_file(&old, &fleet())],
             [is_same; 2]
         );
+        assert_eq!(old.likeness().rules_out(new.likeness()), !is_same);
     }
 }
 

@@ -62,6 +62,7 @@ impl DossierId {
             ShardKey::Header(plan)
             | ShardKey::Takeovers(plan)
             | ShardKey::Late(plan)
+            | ShardKey::Gist(plan)
             | ShardKey::Deeds(plan) => Some(Self::of_plan(plan)),
             _ => None,
         }

@@ -135,8 +135,14 @@ impl Ledger {
     /// Those in memory, and any that a dossier cannot do without.
     fn keys_in(&self, id: DossierId) -> impl Iterator<Item = ShardKey> {
         let of_plan = |plan| {
-            let values = [ShardKey::Header, ShardKey::Takeovers, ShardKey::Late, ShardKey::Deeds]
-                .map(|key| key(plan));
+            let values = [
+                ShardKey::Header,
+                ShardKey::Takeovers,
+                ShardKey::Late,
+                ShardKey::Deeds,
+                ShardKey::Gist,
+            ]
+            .map(|key| key(plan));
             let values = values.into_iter().filter(|key| self.shards.contains_key(key));
             values.chain(self.begun_definitions(plan).flat_map(|definition| definition.keys()))
         };

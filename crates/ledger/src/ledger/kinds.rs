@@ -12,6 +12,7 @@ use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
 use super::deeds::Deeds;
 use super::definitions::Definition;
 use super::estimates::Estimates;
+use super::gists::Gist;
 use super::handover::Handover;
 use super::lost::Sought;
 use super::pins::{PageId, PinPage};
@@ -261,6 +262,9 @@ shard_kinds! {
     ];
     Trust(trust: Shared<Trust>), [
         Trust(node: NodeId) => Rank::Ordinary,
+    ];
+    Gist(gist: Shared<Gist>), [
+        Gist(plan: PlanId) => Rank::Definition,
     ];
 }
 

@@ -63,8 +63,11 @@ impl Outline {
 
     /// False only if no name of either can begin with a name of the other.
     pub fn meets(&self, other: &Self) -> bool {
-        let agree = |a: &[u8], b: &[u8]| a.starts_with(b) || b.starts_with(a);
-        self.prefixes().any(|own| other.prefixes().any(|other| agree(own, other)))
+        other.prefixes().any(|prefix| self.meets_prefix(prefix))
+    }
+
+    pub fn meets_prefix(&self, other: &[u8]) -> bool {
+        self.prefixes().any(|own| own.starts_with(other) || other.starts_with(own))
     }
 
     pub fn prefixes(&self) -> impl Iterator<Item = &[u8]> {

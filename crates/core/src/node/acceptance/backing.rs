@@ -145,9 +145,8 @@ impl Rivalry<'_> {
         let own = ledger.header(plan)?;
         let is_alike = |&id: &PlanId| {
             let header = ledger.header(id).filter(|_| !self.plans.contains_key(&id));
-            header.is_some_and(|it| {
-                it.name == own.name && it.tasks == own.tasks && it.witnesses == own.witnesses
-            })
+            header.is_some_and(|it| it.witnesses == own.witnesses)
+                && self.plans.may_be_of_one_file(self.cx, id, plan)
         };
         let in_base = base().into_iter().flat_map(|it| it.findings.0.keys().copied());
         let mut unread = in_base.chain(self.plans.undefined()).filter(is_alike);

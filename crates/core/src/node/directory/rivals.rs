@@ -114,6 +114,16 @@ impl Directory {
         self.outvoted_by(plan).filter(|&it| self.rivals.are_rounds(plan, it)).unwrap_or(plan)
     }
 
+    /// False only if a plan whose definition is not here is sure to be no rival of the other.
+    pub fn may_be_of_one_file(&self, cx: &Context, unread: PlanId, other: PlanId) -> bool {
+        let headers = cx.ledger.header(unread).zip(cx.ledger.header(other));
+        let theirs =
+            || cx.ledger.likeness(other).or_else(|| Some(self.get(&other)?.plan.likeness()));
+        let differ = || Some(cx.ledger.likeness(unread)?.rules_out(theirs()?));
+        headers.is_some_and(|(a, b)| a.name == b.name && a.tasks == b.tasks)
+            && differ() != Some(true)
+    }
+
     /// A result can come before its plan, and is judged again when that does.
     pub fn may_be_rivals(&self, cx: &Context, plan: PlanId, other: PlanId) -> bool {
         let name = |id| cx.ledger.header(id).map(|header| &header.name);

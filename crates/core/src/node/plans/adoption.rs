@@ -28,6 +28,10 @@ impl PlansMut<'_> {
     /// Files a new plan, mints its tokens and takes it up.
     pub fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
         self.cx.ledger.add_definition(id, bytes);
+        // A smaller definition goes with the tokens itself.
+        if bytes.len() > self.cx.limits.unasked_bytes / 8 {
+            self.cx.ledger.add_gist(id, &plan);
+        }
         let mut known = Known::new(Arc::new(plan), Shared::new(header.clone()), &self.cx.fleet);
         let leases = self.mint(id, &known).into_iter().collect();
         known.header = Shared::new(Header { leases, ..header });

@@ -32,8 +32,19 @@ impl PlansMut<'_> {
                 self.review_whole(member);
             }
         }
-        // They may have had no votes while this node could not tell them from it.
-        let namesakes = self.plans.named(&self.plans[&id].header.name);
+        self.review_namesakes(id);
+    }
+
+    pub fn gist_heard(&mut self, id: PlanId) {
+        if !self.plans.contains_key(&id) {
+            self.review_namesakes(id);
+        }
+    }
+
+    /// They may have had no votes while this node could not tell them from it.
+    fn review_namesakes(&mut self, id: PlanId) {
+        let Some(header) = self.cx.ledger.header(id) else { return };
+        let namesakes = self.plans.named(&header.name);
         for other in Vec::from_iter(namesakes.filter(|it| *it != id && self.plans.contains_key(it)))
         {
             self.review_whole(other);

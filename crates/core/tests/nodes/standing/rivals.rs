@@ -147,7 +147,10 @@ fn so_has_a_file_that_is_submitted_twice_and_its_readers_get_those() {
 
 /// Five witnesses have a term, and nodes 1 and 3 the new version.
 fn in_a_rollout() -> Bench {
-    let mut bench = Bench::new();
+    rollout_on(Bench::new())
+}
+
+fn rollout_on(mut bench: Bench) -> Bench {
     bench.link_all();
     let first = plan(0..5, vec![block("first", 1, &[], false)]);
     bench.submit(0, &PlanDef { name: "first".into(), ..first });

@@ -11,6 +11,8 @@ use crate::pack::Stamp;
 
 /// A read follows no more inputs than this to find where a result comes from.
 const MOST_INPUTS: u32 = 256;
+/// Nor more plans than this.
+const MOST_PLANS: usize = 64;
 
 impl Inspector<'_> {
     /// A plan that has not all reached this node, and without which it cannot tell whether the task's
@@ -34,17 +36,34 @@ impl Inspector<'_> {
             first = first.or((is_older || !own.is_empty()).then_some(plan));
             doubles.extend(own);
         }
-        first.filter(|_| !self.is_of_known_origin(task, &doubles))
+        first.filter(|_| {
+            !self.is_of_known_origin(task, &doubles) && !self.is_apart(task.plan, &doubles)
+        })
+    }
+
+    /// Whether the outlines show that nothing of the plan is built on, or a copy of, a task of an unread plan
+    /// or of these `doubles`.
+    fn is_apart(&self, plan: PlanId, doubles: &BTreeSet<PlanId>) -> bool {
+        let (plans, ledger) = (&self.node.plans, &self.node.cx.ledger);
+        let (mut seen, mut open) = (BTreeSet::from([plan]), vec![plan]);
+        while let Some(id) = open.pop() {
+            let is_short = seen.len() <= MOST_PLANS && !doubles.contains(&id);
+            let Some(plan) = is_short.then(|| self.plan(id)).flatten() else { return false };
+            if plans.undefined().any(|unread| ledger.may_make(unread, plan.inputs_outline())) {
+                return false;
+            }
+            let makers = plans.makers_under(plan.inputs_outline().prefixes());
+            open.extend(makers.into_iter().chain(originals(plan)).filter(|&it| seen.insert(it)));
+        }
+        true
     }
 
     /// The plans that may be its rivals, or have a result with the name and bytes of one of its own.
     fn doubles_of(&self, unread: PlanId) -> BTreeSet<PlanId> {
         let (plans, ledger) = (&self.node.plans, &self.node.cx.ledger);
-        let namesakes = ledger.header(unread).into_iter().flat_map(|own| {
-            let is_as_large =
-                |&id: &PlanId| ledger.header(id).is_some_and(|it| it.tasks == own.tasks);
-            plans.namesakes_of(&own.name).filter(is_as_large)
-        });
+        let namesakes =
+            ledger.header(unread).into_iter().flat_map(|it| plans.namesakes_of(&it.name));
+        let namesakes = namesakes.filter(|&it| plans.may_be_of_one_file(&self.node.cx, unread, it));
         let pairs = self.marks().twins.keys().map(|&(batch, other)| [batch.plan, other]);
         let twins = pairs.filter(|pair| pair.contains(&unread)).flatten();
         namesakes.chain(twins).filter(|&it| it != unread).collect()

@@ -5,7 +5,7 @@ use corvid_core::pack::Stamp;
 use corvid_core::plan::{BlockKey, Editions};
 
 use super::*;
-use crate::bench::Host;
+use crate::bench::{Host, NODES};
 
 fn tell_all_but_the_definition(bench: &mut Bench, plan: PlanId, nodes: &[usize]) {
     let mut news = shards_of(plan, bench, 0);
@@ -16,11 +16,21 @@ fn tell_all_but_the_definition(bench: &mut Bench, plan: PlanId, nodes: &[usize])
     }
 }
 
+/// Every definition counts as bulky.
+fn with_gists() -> Bench {
+    let mut bench = Bench::new();
+    bench.limits.unasked_bytes = 8;
+    (0..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    bench
+}
+
 /// No base names the accepted plan here, as none does once that is filed.
 #[test]
 fn no_vote_is_cast_beside_an_accepted_plan_until_it_is_known_to_be_of_another_file() {
-    for (other, is_rival) in [("map", true), ("chart", false)] {
-        let mut bench = in_a_rollout();
+    for (other, is_rival, has_gists) in
+        [("map", true, false), ("map", true, true), ("chart", false, false)]
+    {
+        let mut bench = if has_gists { rollout_on(with_gists()) } else { in_a_rollout() };
         (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
         regroup(&mut bench, &[]);
         let first = bench.submit(0, &file_of("", &["map"]));
@@ -42,8 +52,7 @@ fn no_vote_is_cast_beside_an_accepted_plan_until_it_is_known_to_be_of_another_fi
 }
 
 /// Two nodes vote for a plan and are lost with its definition. The others get another file of its name.
-fn is_accepted_beside_a_lost_namesake(tasks: u64) -> bool {
-    let mut bench = in_a_rollout();
+fn is_accepted_beside_a_lost_namesake(mut bench: Bench, tasks: u64) -> bool {
     (0..16).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
     regroup(&mut bench, &[]);
     let lost = bench.submit(0, &file_of("", &["map"]));
@@ -58,13 +67,39 @@ fn is_accepted_beside_a_lost_namesake(tasks: u64) -> bool {
 
 #[test]
 fn a_lost_plan_holds_up_no_namesake_of_another_size() {
-    assert!(is_accepted_beside_a_lost_namesake(1));
+    assert!(is_accepted_beside_a_lost_namesake(in_a_rollout(), 1));
+}
+
+#[test]
+fn nor_does_a_bulky_one_hold_up_one_of_the_same_size() {
+    assert!(is_accepted_beside_a_lost_namesake(rollout_on(with_gists()), 2));
 }
 
 #[test]
 #[should_panic(expected = "it waits for the lost definition")]
-fn known_issue_nor_one_of_the_same_size() {
-    assert!(is_accepted_beside_a_lost_namesake(2), "it waits for the lost definition");
+fn known_issue_one_without_a_gist_does() {
+    assert!(
+        is_accepted_beside_a_lost_namesake(in_a_rollout(), 2),
+        "it waits for the lost definition"
+    );
+}
+
+#[test]
+fn a_wide_result_is_held_back_only_if_the_outlines_lead_to_the_unread_plan() {
+    let mut bench = with_gists();
+    let mut gather = |name: &str, input: &str| {
+        let blocks = vec![block(name, 1, &[&format!("{input}/{{1..300}}")], false)];
+        TaskId { plan: bench.submit(1, &file_named(name, blocks)), index: 0 }
+    };
+    let tasks = [("mosaic", "raw"), ("route", "mesh"), ("drive", "route"), ("poster", "mosaic")];
+    let tasks = tasks.map(|(name, input)| gather(name, input));
+    let unread = bench.submit(0, &file_of("", &[]));
+    let order = Order::Withdraw { reason: "-".into(), successor: None };
+    let first = vec![TaskId { plan: unread, index: 0 }.alone()];
+    bench.command(0, Command::Order { plan: unread, tasks: first, order }).unwrap();
+    tell_all_but_the_definition(&mut bench, unread, &[1]);
+    let awaited = tasks.map(|it| bench.hosts[1].node.inspect(0).unread_plan_behind(it, None));
+    assert_eq!(awaited, [None, Some(unread), Some(unread), None]);
 }
 
 #[test]
@@ -129,7 +164,7 @@ fn file_named(name: &str, blocks: Vec<BlockDef>) -> PlanDef {
 
 #[test]
 fn so_is_a_copy_that_revisions_took_along_and_what_is_built_on_it() {
-    let mut bench = Bench::new();
+    let mut bench = with_gists();
     let meshes = |word: &str| {
         file_named(
             "geo",
@@ -150,7 +185,7 @@ fn so_is_a_copy_that_revisions_took_along_and_what_is_built_on_it() {
 
 #[test]
 fn so_is_an_edition() {
-    let mut bench = Bench::new();
+    let mut bench = with_gists();
     bench.put(0, "raw/1", "frame");
     bench.submit(0, &file_named("tiles", vec![block("tile", 2, &["raw/{i}"], false)]));
     let keys = [BlockKey::Editions(Editions { at: vec![20 * MINUTE], least_percent: 0 })].into();
@@ -162,7 +197,7 @@ fn so_is_an_edition() {
 
 #[test]
 fn so_is_the_result_of_a_rival_that_was_made_before_the_unread_plan_began() {
-    let mut bench = in_a_rollout();
+    let mut bench = rollout_on(with_gists());
     bench.submit(0, &file_of("", &[]));
     regroup(&mut bench, &[&[0, 2, 4]]);
     let made = Stamp::at(bench.now);
@@ -173,7 +208,7 @@ fn so_is_the_result_of_a_rival_that_was_made_before_the_unread_plan_began() {
 
 #[test]
 fn so_is_an_older_result_with_the_same_name_and_bytes() {
-    let mut bench = Bench::new();
+    let mut bench = with_gists();
     let mesh = || block("mesh", 1, &[], false);
     bench.submit(0, &file_named("other", vec![block("other", 1, &[], false)]));
     bench.submit(0, &file_named("old", vec![mesh()]));
