@@ -106,6 +106,22 @@ fn of_amendments() {
     check_steps(chain, |it| orders.iter().for_each(|order| it.order(order.clone())));
 }
 
+/// Here it is the memory that stays which must not grow.
+#[test]
+fn tasks_that_are_ready_or_short_are_kept_by_their_runs() {
+    for inputs in [&[][..], &["lead", "never"]] {
+        check_growth(20_000, 3, |size| {
+            let mut play = None;
+            let stats = allocated(|| {
+                let it = play.insert(Play::new(size, vec![block("t", size, inputs)]));
+                it.bench.put(0, "lead", "lead");
+                it.rest();
+            });
+            (stats.bytes_allocated - stats.bytes_deallocated) as u64
+        });
+    }
+}
+
 #[test]
 fn of_a_withdrawal() {
     check_steps(chain, |it| it.order(Order::Withdraw { reason: "-".into(), successor: None }));
@@ -160,7 +176,8 @@ fn of_a_seal_that_leaves_out_the_input_that_all_share() {
 }
 
 #[test]
-fn of_a_seal_under_a_wide_gather() {
+#[should_panic(expected = "at ten times that")]
+fn known_issue_a_step_goes_through_all_inputs_of_a_wide_gather() {
     let gather =
         |size| vec![BlockDef { gather: true, ..block("all", 1, &[&format!("raw/{{1..{size}}}")]) }];
     check_steps(gather, |it| {

@@ -18,6 +18,7 @@ const LARGE_CALLS: usize = 4;
 /// A small plan's turn lasts until a commit ends, so with few of them a slow disk would take only
 /// that many plans a commit.
 const SMALL_PLAN_CALLS: usize = 256;
+const WHY_CALLS: usize = 16;
 /// Together these are fewer than the runtime's blocking threads, which puts and transfers need too.
 const PLAN_THREADS: usize = 2;
 const VIEW_THREADS: usize = 3;
@@ -36,6 +37,8 @@ pub struct Turns {
     pub listings: Lane,
     /// For rows that take several turns on the node's thread.
     pub rows: Lane,
+    /// A `why` of a wide gather takes the node's thread for 15 ms, and other calls queue behind it.
+    pub whys: Lane,
     pub small_plans: Lane,
     pub plan_threads: Lane,
     pub view_threads: Lane,
@@ -54,6 +57,7 @@ impl Default for Turns {
             bulk: Lane::new(LARGE_CALLS),
             listings: Lane::new(LARGE_CALLS),
             rows: Lane::new(LARGE_CALLS),
+            whys: Lane::new(WHY_CALLS),
             small_plans: Lane::new(SMALL_PLAN_CALLS),
             plan_threads: Lane::new(PLAN_THREADS),
             view_threads: Lane::new(VIEW_THREADS),

@@ -32,6 +32,7 @@ pub async fn why(
     Query(query): Query<NameQuery>,
 ) -> Answer<Why> {
     let programs = api.handle.kinds().programs;
+    let _turn = api.turns.whys.turn().await;
     let obstacles = obstacles(&api, &query).await?;
     api.view(query.stale, move |node| {
         let explain = |name: String| {

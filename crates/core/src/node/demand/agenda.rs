@@ -10,6 +10,7 @@ use super::chains::Step;
 use super::chains::{Chains, Front};
 use super::groups::Groups;
 use super::missing::{ShortChange, rank};
+use super::task_set::TaskSet;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::node::context::BUSY_TASKS;
 use crate::node::directory::Directory;
@@ -24,13 +25,13 @@ pub struct Agenda {
     lanes: BTreeMap<LaneId, Queue>,
     pub groups: Groups,
     pub chains: Chains,
-    pub short: BTreeSet<TaskId>,
+    pub short: TaskSet,
     /// Since the last step.
     pub short_changes: Vec<ShortChange>,
-    pub misfits: BTreeSet<TaskId>,
+    pub misfits: TaskSet,
     /// Where the search among those goes on for each peer, and since when it has stood there.
     pub misfits_from: BTreeMap<NodeId, (TaskId, Millis)>,
-    pub put_off: BTreeSet<TaskId>,
+    pub put_off: TaskSet,
     pub arrears: Arrears,
     pub reviews: Reviews,
     pub ride_ends: RideEnds,
@@ -89,7 +90,7 @@ pub enum State {
 
 #[derive(Debug, Default)]
 struct Queue {
-    ready: BTreeSet<TaskId>,
+    ready: TaskSet,
     ready_work: Millis,
     waiting_work: Millis,
     waiting_tasks: u64,
@@ -189,7 +190,7 @@ impl Agenda {
         self.lanes.values().any(|queue| !queue.ready.is_empty())
     }
 
-    pub fn ready(&self, lane: LaneId) -> Option<&BTreeSet<TaskId>> {
+    pub fn ready(&self, lane: LaneId) -> Option<&TaskSet> {
         self.lanes.get(&lane).map(|queue| &queue.ready)
     }
 
@@ -232,9 +233,8 @@ impl Agenda {
         if duty.rides {
             return;
         }
-        let list = |set: &mut BTreeSet<TaskId>| {
-            _ = if present { set.insert(task) } else { set.remove(&task) }
-        };
+        let list =
+            |set: &mut TaskSet| _ = if present { set.insert(task) } else { set.remove(&task) };
         let count = |sum: &mut u64, by| *sum = if present { *sum + by } else { *sum - by };
         let queue = self.lanes.entry(duty.lane()).or_default();
         match duty.filed_as() {

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use super::task_set::TaskSet;
 use super::window::{Moment, Window};
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::policy::Urgency;
@@ -37,11 +38,11 @@ pub struct Reader {
 #[derive(Debug, Default)]
 pub struct Missing {
     /// The tasks whose inputs have been gone through.
-    noted: BTreeSet<TaskId>,
+    noted: TaskSet,
     /// Those of them that are no longer short.
-    left: BTreeSet<TaskId>,
-    /// The other short tasks, by their indices. No set is empty.
-    unnoted: BTreeMap<Rank, BTreeSet<u32>>,
+    left: TaskSet,
+    /// The other short tasks. No set is empty.
+    unnoted: BTreeMap<Rank, TaskSet>,
     /// Raw data, and results that exist. Some may have arrived, or lost their readers.
     askable: BTreeMap<NameKey, Reader>,
     /// Results that do not exist yet, by the task that makes each.
@@ -57,13 +58,13 @@ impl Missing {
         match (self.noted.contains(&task), is_short) {
             (true, true) => _ = self.left.remove(&task),
             (true, false) => _ = self.left.insert(task),
-            (false, true) => _ = self.unnoted.entry(rank).or_default().insert(task.index),
+            (false, true) => _ = self.unnoted.entry(rank).or_default().insert(task),
             (false, false) => self.unqueue(task, rank),
         }
     }
 
     fn unqueue(&mut self, task: TaskId, rank: Rank) {
-        if self.unnoted.get_mut(&rank).is_some_and(|it| it.remove(&task.index) && it.is_empty()) {
+        if self.unnoted.get_mut(&rank).is_some_and(|it| it.remove(&task) && it.is_empty()) {
             self.unnoted.remove(&rank);
         }
     }
@@ -72,7 +73,7 @@ impl Missing {
     /// the tasks that it has looked at to `effort`.
     pub fn unnoted(&mut self, most: usize, effort: &mut u64) -> Vec<(TaskId, Rank)> {
         *effort += self.left.len() as u64;
-        for task in std::mem::take(&mut self.left) {
+        for task in std::mem::take(&mut self.left).iter() {
             self.noted.remove(&task);
         }
         if self.noted.is_empty() && self.unnoted.is_empty() {
@@ -84,8 +85,8 @@ impl Missing {
         while tasks.len() < most
             && let Some((rank, mut rest)) = turns.pop_front()
         {
-            if let Some(&index) = rest.next() {
-                tasks.push((TaskId { plan: rank.2, index }, rank));
+            if let Some(task) = rest.next() {
+                tasks.push((task, rank));
                 turns.push_back((rank, rest));
             }
         }
@@ -105,10 +106,11 @@ impl Missing {
         tasks: Range<u32>,
         rank: impl Fn(TaskId) -> Option<Rank>,
     ) {
-        for task in self.noted.extract_if(TaskId::range(plan, tasks), |_| true) {
+        for task in Vec::from_iter(self.noted.within(TaskId::range(plan, tasks))) {
+            self.noted.remove(&task);
             self.left.remove(&task);
             if let Some(rank) = rank(task) {
-                self.unnoted.entry(rank).or_default().insert(task.index);
+                self.unnoted.entry(rank).or_default().insert(task);
             }
         }
     }

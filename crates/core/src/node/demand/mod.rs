@@ -12,6 +12,7 @@ mod missing;
 mod occupancy;
 mod requests;
 mod slots;
+mod task_set;
 mod window;
 
 pub use self::agenda::{Agenda, Duty, State};
@@ -23,4 +24,5 @@ pub use self::missing::{Rank, Reader, ShortChange, rank};
 pub use self::occupancy::Capacity;
 pub use self::requests::{Asker, List, Requests, TASKS_A_STEP};
 pub use self::slots::{Curfew, Running, Slots};
+pub use self::task_set::TaskSet;
 pub use self::window::Moment;

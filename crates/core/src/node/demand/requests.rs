@@ -164,7 +164,7 @@ impl Requests {
     ) -> impl Iterator<Item = TaskId> {
         let name = plans[&task.plan].plan.input(task.index, position);
         let uses = plans.uses_of(&name, None).into_iter();
-        uses.flat_map(|(plan, tasks, _)| agenda.short.range(TaskId::range(plan, tasks))).copied()
+        uses.flat_map(|(plan, tasks, _)| agenda.short.within(TaskId::range(plan, tasks)))
     }
 
     /// The short tasks whose inputs there is no room for, if another node `fits` so many bytes. It

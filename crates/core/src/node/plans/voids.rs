@@ -49,7 +49,10 @@ impl PlansMut<'_> {
                 }
                 Some(Backlog::Outputs(tasks, only)) => {
                     for Range { start, end } in tasks {
-                        self.void_outputs(start.plan, start.index..end.index, only);
+                        // Some may have been revived meanwhile.
+                        let cells = self.cx.ledger.tasks(start.plan, start.index..end.index);
+                        let skipped = cells.filter(|it| it.1.skipped()).map(|it| it.0).collect();
+                        self.void_outputs(start.plan, skipped, only);
                     }
                 }
             }
@@ -86,27 +89,32 @@ impl PlansMut<'_> {
         let Some(known) = self.plans.get(&plan) else { return };
         let end = tasks.end.min(known.plan.task_count());
         let tasks = tasks.start.min(end)..end;
-        let mut concerned = self.names.stand_ins(plan, tasks.clone());
-        let cells = self.cx.ledger.tasks(plan, tasks.clone());
-        concerned.extend(cells.filter(|(_, cell)| cell.skip() != Skip::NEVER).map(|it| it.0));
-        if concerned.is_empty() {
-            return;
+        let (mut concerned, mut skipped) = (self.names.stand_ins(plan, tasks.clone()), Vec::new());
+        for (tasks, cell) in
+            self.cx.ledger.tasks(plan, tasks).filter(|it| it.1.skip() != Skip::NEVER)
+        {
+            if cell.skipped() { skipped.push(tasks) } else { concerned.push(tasks) }
         }
         for tasks in concerned {
-            self.pass_over_lost_runs(plan, tasks.clone());
             self.cx.signal(Signal::Unskipped(plan, tasks));
         }
-        self.void_outputs(plan, tasks, only);
+        self.void_outputs(plan, skipped, only);
     }
 
-    fn void_outputs(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
-        let mut due = Vec::new();
-        for (tasks, _) in self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped()) {
-            due.extend(self.plans.voiding.share_of((plan, tasks), only, &self.cx.limits));
+    /// Takes tasks that are skipped, as far as this step has room.
+    fn void_outputs(&mut self, plan: PlanId, skipped: Vec<Range<u32>>, only: Option<PlanId>) {
+        let mut names = Vec::new();
+        for tasks in skipped {
+            let tasks = self.plans.voiding.share_of((plan, tasks), only, &self.cx.limits);
+            if let Some(known) = self.plans.get(&plan).filter(|_| !tasks.is_empty()) {
+                names.extend(tasks.clone().map(|task| known.plan.name(task)));
+                self.pass_over_lost_runs(plan, tasks.clone());
+                self.cx.signal(Signal::Unskipped(plan, tasks));
+            }
         }
-        let Some(known) = self.plans.get(&plan).filter(|_| !due.is_empty()) else { return };
-        let names = Vec::from_iter(due.into_iter().map(|task| known.plan.name(task)));
-        self.cx.signal(Signal::DidWithoutInput);
+        if !names.is_empty() {
+            self.cx.signal(Signal::DidWithoutInput);
+        }
         for name in &names {
             self.void(name, only);
         }

@@ -27,8 +27,8 @@ pub struct Stowed {
 
 struct Read {
     stored: Stored,
-    /// Of its items' names. A step that looks one up often looks up all.
-    keys: OnceCell<Vec<NameKey>>,
+    /// Of its items' names, sorted, with their indices. A step that looks one up often looks up all.
+    keys: OnceCell<Vec<(NameKey, u16)>>,
 }
 
 impl Stowed {
@@ -97,10 +97,14 @@ impl Stowed {
         let mut places = in_memory.to_vec();
         for slot in packs.into_iter().filter_map(|pack| self.slot(pack)) {
             let Read { stored, keys } = &self.read[slot as usize];
-            let hashes = stored.manifest.items.iter().map(|item| NameKey::of(&item.name));
-            let keys = keys.get_or_init(|| hashes.collect()).iter().zip(0..);
-            let named = keys.filter(|&(&key, _)| key == name);
-            places.extend(named.map(|(_, index)| Place::stowed(slot, index)));
+            let keys = keys.get_or_init(|| {
+                let hashes = stored.manifest.items.iter().map(|item| NameKey::of(&item.name));
+                let mut keys = Vec::from_iter(hashes.zip(0..));
+                keys.sort_unstable();
+                keys
+            });
+            let named = keys[keys.partition_point(|it| it.0 < name)..].iter();
+            places.extend(named.take_while(|it| it.0 == name).map(|it| Place::stowed(slot, it.1)));
         }
         self.copies.insert(name, places)
     }

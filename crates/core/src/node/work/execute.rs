@@ -93,7 +93,7 @@ impl WorkMut<'_> {
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
-        let others = self.agenda.ready(lane)?.iter().copied();
+        let others = self.agenda.ready(lane)?.iter();
         let mut tasks = self.first_in_lane(lane).into_iter().chain(others);
         tasks.find(|&task| !self.is_left_for_a_peer(task))
     }
@@ -104,14 +104,14 @@ impl WorkMut<'_> {
         if let Some(head) = self.agenda.chains.heads(lane).find(|it| ready.contains(it)) {
             return Some(head);
         }
-        let (first, last) = (*ready.first()?, *ready.last()?);
+        let (first, last) = (ready.first()?, ready.last()?);
         if !self.cx.habits.flood || first.plan != last.plan {
             return self.costliest_to_move(ready);
         }
         // With no tokens to keep them apart, nodes must at least not all start at the same end.
         let offset = digest_of(&(self.cx.start, self.slots.started / FLOOD_STRIDE)) as u32;
         let index = first.index + offset % (last.index - first.index + 1);
-        ready.range(TaskId { index, ..first }..).next().copied()
+        ready.from(TaskId { index, ..first }).next()
     }
 
     fn rest(&mut self) {

@@ -75,11 +75,11 @@ fn check_lanes(agenda: &Agenda, duties: &[(TaskId, Duty)]) -> Outcome {
     let those = |state| -> BTreeSet<_> {
         duties.iter().filter(|(_, duty)| duty.filed_as() == state).map(|&(task, _)| task).collect()
     };
-    agrees("the tasks that lack inputs", &agenda.short, &those(State::Short))?;
-    agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
-    agrees("the tasks that it puts off", &agenda.put_off, &those(State::PutOff))?;
-    let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flatten();
-    agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
+    agrees("the tasks that lack inputs", agenda.short.iter().collect(), those(State::Short))?;
+    agrees("the tasks that it cannot run", agenda.misfits.iter().collect(), those(State::Misfit))?;
+    agrees("the tasks that it puts off", agenda.put_off.iter().collect(), those(State::PutOff))?;
+    let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flat_map(|it| it.iter());
+    agrees("the tasks that are ready", ready.collect(), those(State::Ready))?;
     agrees(
         "the tasks that it could hand on",
         agenda.groups.tasks().collect(),

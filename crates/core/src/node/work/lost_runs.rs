@@ -160,7 +160,7 @@ impl WorkMut<'_> {
             return;
         }
         self.cx.wake_at(STEADY);
-        for task in self.agenda.put_off.clone() {
+        for task in Vec::from_iter(self.agenda.put_off.iter()) {
             let Some(cell) = self.cx.ledger.task(task).filter(|it| self.must_put_off(it)) else {
                 self.review_duties(task.plan, task.alone());
                 continue;

@@ -6,7 +6,6 @@
 //! Other tasks ask for them only as far as they drive out nothing that this node has a use for.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use rustc_hash::FxHashSet;
 
@@ -73,9 +72,10 @@ impl NamesMut<'_> {
     fn recall_from(&mut self, first: Option<TaskId>) -> (FxHashSet<NameKey>, Option<TaskId>) {
         let room = self.storage.room_for_fetches(self.cx);
         let (mut recalled, mut taken, mut inputs) = (FxHashSet::default(), Packs::new(), 0);
-        let tasks = (first.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded);
+        let short = &self.agenda.short;
+        let tasks = first.or(short.first()).into_iter().flat_map(|first| short.from(first));
         let (mut taken_bytes, mut ahead, mut next) = (0, Vec::new(), None);
-        for (count, &task) in self.agenda.short.range(tasks).enumerate() {
+        for (count, task) in tasks.enumerate() {
             if count == TASKS_A_STEP || inputs >= INPUTS_A_STEP {
                 next = Some(task);
                 break;

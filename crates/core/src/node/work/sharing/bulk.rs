@@ -4,9 +4,9 @@
 //! fewer bytes it needs. So the node first runs the work that would cost the most to move.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use crate::ids::TaskId;
+use crate::node::demand::TaskSet;
 use crate::node::work::WorkMut;
 
 /// The most blocks that are compared for one free slot.
@@ -14,19 +14,12 @@ const MOST_BLOCKS: usize = 8;
 
 impl WorkMut<'_> {
     /// Of one lane's `ready` tasks. Plans keep their order, and so do tasks that cost about the same.
-    pub(in crate::node::work) fn costliest_to_move(
-        &self,
-        ready: &BTreeSet<TaskId>,
-    ) -> Option<TaskId> {
-        let first = *ready.first()?;
+    pub(in crate::node::work) fn costliest_to_move(&self, ready: &TaskSet) -> Option<TaskId> {
+        let first = ready.first()?;
         let plan = &self.plans[&first.plan].plan;
         let of_next_block = |task: &TaskId| {
             let index = plan.block(task.index).tasks.end;
-            ready
-                .range(TaskId { index, ..first }..)
-                .next()
-                .copied()
-                .filter(|it| it.plan == first.plan)
+            ready.from(TaskId { index, ..first }).next().filter(|it| it.plan == first.plan)
         };
         if of_next_block(&first).is_none() {
             return Some(first);

@@ -31,7 +31,7 @@ impl Lading<'_> {
     pub fn tasks(&self, lane: LaneId) -> impl Iterator<Item = TaskId> {
         let first = self.0.partition_point(|(freight, _)| freight.lane < lane);
         let groups = self.0[first..].iter().take_while(move |(freight, _)| freight.lane == lane);
-        groups.flat_map(|(_, group)| group.tasks.iter().rev().copied())
+        groups.flat_map(|(_, group)| group.tasks.iter().rev())
     }
 }
 

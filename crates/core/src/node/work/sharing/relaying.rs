@@ -60,8 +60,8 @@ impl WorkMut<'_> {
         }
         let mut unsold: Vec<TaskId> = Vec::new();
         for lane in self.agenda.lanes() {
-            let ready = self.agenda.ready(lane.id).into_iter().flatten();
-            unsold.extend(ready.take_while(|&&task| self.is_unsold(task, lane.id)));
+            let ready = self.agenda.ready(lane.id).into_iter().flat_map(|it| it.iter());
+            unsold.extend(ready.take_while(|&task| self.is_unsold(task, lane.id)));
         }
         for span in unsold.chunk_by(|task, next| next.follows(*task)) {
             self.review_duties(span[0].plan, span[0].index..span[0].index + span.len() as u32);

@@ -58,9 +58,9 @@ impl WorkMut<'_> {
     /// that it found, or from where it stopped if it found none or that one has stayed for a whole turn.
     pub(super) fn misfits_for(&mut self, to: NodeId) -> Vec<TaskId> {
         let (misfits, now) = (&self.agenda.misfits, self.cx.now);
-        let Some(&first) = misfits.first() else { return Vec::new() };
+        let Some(first) = misfits.first() else { return Vec::new() };
         let (from, since) = self.agenda.misfits_from.get(&to).copied().unwrap_or((first, now));
-        let all = misfits.range(from..).chain(misfits.range(..from)).copied();
+        let all = misfits.from(from).chain(misfits.iter().take_while(|&it| it < from));
         let (mut found, mut stop, mut seen) = (Vec::new(), from, 0);
         for (task, may_go) in self.sift(all, State::Misfit, to) {
             (stop, seen) = (task, seen + 1);
