@@ -21,8 +21,8 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
   [Unicode forms](get-force-merges-names-by-case.md), [modes without namespaces](k23-tasks-change-modes.md),
   [a mount that hangs late](hung-program-mount-stops-node.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
-  [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md), [a large checkpoint's sync](../decisions/passes-over-large-items.md),
-  [two false alarms about stores](moved-node-abstains-for-good.md), [a wide result that waits for another plan](unread-plan-blocks-unrelated-reads.md), [the sum of large plans](redo-of-large-plans-fills-memory.md) and [the console](console-misreports.md). Each page has its smaller remainders too.
+  [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md),
+  [two false alarms about stores](moved-node-abstains-for-good.md) and [the console](console-misreports.md). Each page has its smaller remainders too.
 
 These are costs and gaps in the checks:
 

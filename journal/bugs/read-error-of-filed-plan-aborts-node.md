@@ -18,3 +18,5 @@ It gives no verdict unless the log shows a new start after a failure of the stor
 `a_panic_after_a_failed_read_is_a_failure_that_may_pass` in crates/daemon tests the rule.
 
 **Cost.** The program carries code for unwinding. In other commands than `node`, a panic ends its thread, as it does in a debug build.
+
+**Two leads that were read, and are none.** Any other `plans[&id]` runs under the same rule, which covers the start and all steps. And a query of `retirement::enforce` fails only once its start has ended. The next start bars the retired nodes before it links.

@@ -21,4 +21,5 @@ In the script the rover now stays at 53 MB. With three redos that 0.7.0 had stor
 
 **Options that lost.** A larger limit on tables alone passes the script at 100 MB a redo, and fails at ten. A plan that refers to its source would be smallest, but changes the format, and no node could read it before the source.
 
-**Left open.** The sum is checked where a plan is submitted, so groups that are cut off can each reach it. It counts one repeat of a standing plan at its submission, and neither light plans nor the filed ones that a question reads.
+**Later.** The sum was at first checked only where a plan was submitted, so cut-off groups and repeats could pass it. [Now every node keeps to it.](../decisions/the-memory-of-plans.md)
+A revision of 2,000,000 tasks, which took 1.4 GB and 24 s before its refusal, takes 253 MB and 5.5 s. `a_revision_past_the_limit_is_refused_before_the_rest_is_compared` guards that.

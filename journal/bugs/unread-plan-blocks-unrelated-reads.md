@@ -7,6 +7,9 @@ Every lander then refused an older, unrelated mosaic of 300 inputs, even after t
 
 **Fix.** It leaves out results that were made before that plan began, and ends once the plan's homes are gone, as the wait of releases does. A wrong wall clock can then let a result through, as 0.7.0 always did.
 
-**What is left.** A later result of over 256 inputs still waits for that rover, for up to the `silence`. Going by the plans' outlines would end that, and was not tried. That part has no test.
+**Later results.** A bulky plan's [gist](unread-namesake-blocks-acceptance.md) now has the outline of its outputs. A result is served if no plan behind it can read a name in the outline of any unread plan.
+`a_wide_result_is_held_back_only_if_the_outlines_lead_to_the_unread_plan` tests that, and the tests of copies, editions, rivals and twins now run with gists.
+
+**What is left.** A later result of over 256 inputs still waits if that plan has no gist, if the outlines meet, or if over 64 plans lie behind it. `known_issue_without_a_gist_a_wide_result_is_held_back` is expected to fail.
 
 **Test.** [The script](../../tests/bugs/unread-plan-blocks-unrelated-reads/README), which CI runs. It failed before.

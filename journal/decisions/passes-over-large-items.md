@@ -34,6 +34,6 @@ A sender [never learnt](../bugs/rotten-large-pack-sent-for-ever.md) that it had 
 - A pass begins again after a restart. A rover that is never awake for as long as one reading of an item cannot finish a resumed one.
 - A sender that restarts between contacts, and never sends an item's end, leaves its rot to the scrub.
 - A node counts a rotten copy until the second reading ends.
-- A task's checkpoint is still synced in one call (crates/runner/src/checkpoints.rs), and nothing paces what a program itself writes. That was read, and not run.
+- A task's checkpoint is synced after every 4 MiB too (crates/runner/src/stepwise.rs), which was not timed on a slow disk. Its copy takes longer by those syncs. Nothing paces what a program itself writes.
 - An open pack is read on the node's thread. Its size has a bound.
 - Two passes that both wait for bad sectors hold up the others.

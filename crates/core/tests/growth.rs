@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "nodes/bench.rs"]
 mod bench;
+#[path = "growth/bytes.rs"]
+mod bytes;
 #[path = "growth/steps.rs"]
 mod steps;
 

@@ -106,22 +106,6 @@ fn of_amendments() {
     check_steps(chain, |it| orders.iter().for_each(|order| it.order(order.clone())));
 }
 
-/// Here it is the memory that stays which must not grow.
-#[test]
-fn tasks_that_are_ready_or_short_are_kept_by_their_runs() {
-    for inputs in [&[][..], &["lead", "never"]] {
-        check_growth(20_000, 3, |size| {
-            let mut play = None;
-            let stats = allocated(|| {
-                let it = play.insert(Play::new(size, vec![block("t", size, inputs)]));
-                it.bench.put(0, "lead", "lead");
-                it.rest();
-            });
-            (stats.bytes_allocated - stats.bytes_deallocated) as u64
-        });
-    }
-}
-
 #[test]
 fn of_a_withdrawal() {
     check_steps(chain, |it| it.order(Order::Withdraw { reason: "-".into(), successor: None }));

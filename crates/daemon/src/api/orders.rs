@@ -26,6 +26,10 @@ use crate::handle::Stopped;
 
 /// An order for millions of tasks is given in parts, so that the node's loop goes on in between.
 const BATCHES_A_TURN: u32 = 32;
+/// Each run of alike tasks takes up to 200 bytes on every node.
+const MOST_RUNS: usize = 1_000_000;
+/// An order that adds no more than this is always taken.
+const FEW_RUNS: usize = 2_000;
 
 /// Cancel, amend, retry or withdraw tasks
 ///
@@ -124,11 +128,12 @@ pub async fn choose(
     let withdraws = matches!(order, Order::Withdraw { .. });
     let take = move |node: &Inspector| {
         let (state, definition) = view::defined_plan(node, &plan)?;
-        Ok((node.replaced(state.id), state, definition))
+        Ok((node.replaced(state.id), state, definition, node.task_runs()))
     };
     let stopping = matches!(order, Order::Cancel | Order::Retry).then(|| order.clone());
-    let chosen = api.study(true, take, move |(replaced, mut plan, definition), _| {
+    let chosen = api.study(true, take, move |(replaced, mut plan, definition, runs), _| {
         let mut tasks = select(&definition, &selection)?;
+        check_runs(runs, plan.cuts_by(&tasks))?;
         if !withdraws {
             // They would pass the order on to successors that the planner could have named.
             tasks = tasks.iter().flat_map(|it| replaced.gaps(it)).collect();
@@ -147,6 +152,16 @@ pub async fn choose(
         Ok((plan.id, tasks, ordered))
     });
     chosen.await?.answer
+}
+
+fn check_runs(runs: usize, added: usize) -> Result<()> {
+    if added > FEW_RUNS && runs + added > MOST_RUNS {
+        return Err(invalid(format!(
+            "these tasks lie among others, and would cut the open plans into over {MOST_RUNS} runs of \
+             alike tasks; give the order for fewer, or for their neighbours too"
+        )));
+    }
+    Ok(())
 }
 
 /// An order is a fact about tokens, so it would silently miss those that are not here.

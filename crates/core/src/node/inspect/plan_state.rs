@@ -259,6 +259,14 @@ impl Inspector<'_> {
         self.node.plans.bytes_awake()
     }
 
+    /// How many runs of alike tasks the open plans have.
+    pub fn task_runs(&self) -> usize {
+        let batches = self.node.plans.open().flat_map(|(plan, known)| {
+            known.open_batches.iter().map(move |&number| BatchId { plan, number })
+        });
+        batches.filter_map(|batch| self.node.cx.ledger.batch(batch)).map(|runs| runs.len()).sum()
+    }
+
     fn bare_state(&self, id: PlanId) -> Option<PlanState> {
         let ledger = &self.node.cx.ledger;
         let header = ledger.header(id)?.clone();
@@ -301,6 +309,13 @@ impl Inspector<'_> {
 impl PlanState {
     pub fn all(&self) -> Range<u32> {
         0..self.header.tasks
+    }
+
+    /// How many more runs there may be after an order for these tasks.
+    pub fn cuts_by(&self, tasks: &[Range<u32>]) -> usize {
+        let ends = tasks.iter().flat_map(|it| [it.start, it.end]);
+        let inner = ends.filter(|&at| 0 < at && at < self.header.tasks);
+        inner.filter(|&at| self.runs(at - 1..at + 1).count() == 1).count()
     }
 
     /// These tasks in runs of equal state, with no gaps.

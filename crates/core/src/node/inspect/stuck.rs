@@ -6,10 +6,11 @@ mod cycles;
 mod places;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use self::places::Places;
 use super::PlanState;
-use crate::ids::{NameKey, TaskId};
+use crate::ids::{NameKey, TaskId, ranges_of};
 use crate::node::context::Stage;
 use crate::plan::Plan;
 
@@ -53,9 +54,12 @@ enum Fate {
     Hopeful,
     Stopped(Stage),
     Unwitnessed,
-    /// With the place of its obstacle.
-    Stuck(u32),
+    Stuck,
 }
+
+/// Stands for an obstacle, of which a plan can have millions. It is the number of a task that is one,
+/// counted through all the plans, or past those a place among the listed ones.
+type Cause = u32;
 
 impl Fate {
     fn has_ended(self) -> bool {
@@ -71,9 +75,13 @@ struct Trace<'a> {
     /// The tasks that are tied to each.
     tied: BTreeMap<TaskId, Vec<Spot>>,
     fates: Vec<Vec<Fate>>,
-    obstacles: Vec<Obstacle>,
-    /// The tasks whose readers have yet to be looked at.
-    ended: Vec<Spot>,
+    /// The number of each plan's first task, and then that of the first listed obstacle.
+    firsts: Vec<Cause>,
+    /// For the stuck tasks of each plan that has any.
+    causes: Vec<Vec<Cause>>,
+    listed: Vec<Obstacle>,
+    /// The tasks whose readers have yet to be looked at, by their plans' places.
+    ended: Vec<(usize, Range<u32>)>,
 }
 
 impl PlanState {
@@ -110,14 +118,17 @@ impl PlanState {
             }
         }
         let fates = Vec::from_iter(states.iter().map(|state| state.fates(has_stopped)));
-        let mut ended = Vec::new();
+        let (mut ended, mut firsts) = (Vec::new(), vec![0]);
         for (at, fates) in fates.iter().enumerate() {
-            ended.extend((0..).zip(fates).filter(|it| it.1.has_ended()).map(|it| (at, it.0)));
+            let tasks = (0..).zip(fates).filter(|it| it.1.has_ended()).map(|it| it.0);
+            ended.extend(ranges_of(tasks).into_iter().map(|tasks| (at, tasks)));
+            firsts.push(firsts[at] + fates.len() as u32);
         }
-        let mut trace =
-            Trace { states, plans, places, tied, fates, obstacles: self.barred.clone(), ended };
-        for (place, obstacle) in (0..).zip(&self.barred) {
-            trace.bar_readers(obstacle, place);
+        let (causes, listed) = (vec![Vec::new(); fates.len()], Vec::new());
+        let mut trace = Trace { states, plans, places, tied, fates, firsts, causes, listed, ended };
+        for obstacle in &self.barred {
+            let cause = trace.list(obstacle.clone());
+            trace.bar_readers(obstacle, cause);
         }
         trace.bar_ties_to_skipped();
         trace.spread();
@@ -148,26 +159,49 @@ impl Trace<'_> {
 
     fn into_stuck(self) -> Vec<u32> {
         let is_stuck =
-            |&task: &u32| matches!(self.fate((0, task)), Fate::Stuck(_) | Fate::Unwitnessed);
+            |&task: &u32| matches!(self.fate((0, task)), Fate::Stuck | Fate::Unwitnessed);
         self.states[0].all().filter(is_stuck).collect()
     }
 
-    fn obstacle(&self, spot: Spot) -> Option<Obstacle> {
-        match self.fate(spot) {
-            Fate::Stuck(place) => Some(self.obstacles[place as usize].clone()),
-            Fate::Unwitnessed => Some(self.as_obstacle(spot, Bar::Unwitnessed)),
-            _ => None,
+    /// That which its readers get, if it has ended.
+    fn cause(&self, (at, task): Spot) -> Cause {
+        match self.fate((at, task)) {
+            Fate::Stuck => self.causes[at][task as usize],
+            _ => self.firsts[at] + task,
         }
+    }
+
+    fn list(&mut self, obstacle: Obstacle) -> Cause {
+        self.listed.push(obstacle);
+        self.firsts[self.plans.len()] + self.listed.len() as u32 - 1
+    }
+
+    fn obstacle(&self, spot: Spot) -> Option<Obstacle> {
+        let cause =
+            matches!(self.fate(spot), Fate::Stuck | Fate::Unwitnessed).then(|| self.cause(spot))?;
+        let at = self.firsts.partition_point(|&first| first <= cause) - 1;
+        let index = cause - self.firsts[at];
+        Some(match self.fates.get(at).map(|fates| fates[index as usize]) {
+            None => self.listed[index as usize].clone(),
+            Some(Fate::Stopped(stage)) => self.as_obstacle((at, index), Bar::Stopped(stage)),
+            Some(_) => self.as_obstacle((at, index), Bar::Unwitnessed),
+        })
     }
 
     fn as_obstacle(&self, (at, task): Spot, bar: Bar) -> Obstacle {
         Obstacle { name: self.plans[at].name(task), bar }
     }
 
-    fn stick(&mut self, spot: Spot, obstacle: u32) {
-        if self.fate(spot) == Fate::Hopeful {
-            self.fates[spot.0][spot.1 as usize] = Fate::Stuck(obstacle);
-            self.ended.push(spot);
+    fn stick(&mut self, (at, task): Spot, cause: Cause) {
+        if self.fate((at, task)) != Fate::Hopeful {
+            return;
+        }
+        self.fates[at][task as usize] = Fate::Stuck;
+        self.causes[at].resize(self.fates[at].len(), 0);
+        self.causes[at][task as usize] = cause;
+        match self.ended.last_mut() {
+            Some((same, tasks)) if (*same, tasks.end) == (at, task) => tasks.end += 1,
+            _ => self.ended.push((at, task..task + 1)),
         }
     }
 
@@ -175,14 +209,14 @@ impl Trace<'_> {
         self.states[0].raw_names.binary_search(&NameKey::of(name)).is_ok()
     }
 
-    fn bar_readers(&mut self, Obstacle { name, bar }: &Obstacle, place: u32) {
+    fn bar_readers(&mut self, Obstacle { name, bar }: &Obstacle, cause: Cause) {
         for at in self.places.readers(name) {
             let (plan, state) = (self.plans[at], self.states[at]);
             // A task reads its own plan's result, whatever else has the name.
             if matches!(bar, Bar::Deleted | Bar::Gone) || plan.producer(name).is_none() {
                 plan.consumers(name, |readers, _| {
                     let unrun = readers.filter(|&it| state.lacks_run(it, plan.block(it).verify));
-                    unrun.for_each(|reader| self.stick((at, reader), place));
+                    unrun.for_each(|reader| self.stick((at, reader), cause));
                 });
             }
         }
@@ -195,31 +229,23 @@ impl Trace<'_> {
                     self.states[at].stages(input.alone()).all(|it| it.1 == Stage::Skipped)
                 };
                 let Some(maker) = self.places.of(input.plan).filter(has_skipped) else { continue };
-                let place = self.obstacles.len() as u32;
-                self.obstacles.push(self.as_obstacle((maker, input.index), Bar::Skipped));
+                let cause = self.list(self.as_obstacle((maker, input.index), Bar::Skipped));
                 for &reader in readers {
-                    self.stick((at, reader), place);
+                    self.stick((at, reader), cause);
                 }
             }
         }
     }
 
     fn spread(&mut self) {
-        while let Some(spot) = self.ended.pop() {
-            let (left, next) = (self.ended.len(), self.obstacles.len() as u32);
-            let (place, own) = match self.fate(spot) {
-                Fate::Stuck(place) => (place, None),
-                Fate::Stopped(stage) => (next, Some(Bar::Stopped(stage))),
-                _ => (next, Some(Bar::Unwitnessed)),
-            };
-            self.stick_readers(spot, place);
-            if let Some(bar) = own.filter(|_| self.ended.len() > left) {
-                self.obstacles.push(self.as_obstacle(spot, bar));
-            }
+        while let Some((at, mut tasks)) = self.ended.pop() {
+            let Some(task) = tasks.next_back() else { continue };
+            self.ended.extend((!tasks.is_empty()).then_some((at, tasks)));
+            self.stick_readers((at, task), self.cause((at, task)));
         }
     }
 
-    fn stick_readers(&mut self, (maker, task): Spot, place: u32) {
+    fn stick_readers(&mut self, (maker, task): Spot, cause: Cause) {
         let id = TaskId { plan: self.states[maker].id, index: task };
         let name = self.plans[maker].name(task);
         let makers = Vec::from_iter(self.makers(&name));
@@ -230,7 +256,7 @@ impl Trace<'_> {
         // Readers that are not tied to it do without it.
         let is_skipped = self.states[maker].has_skip(task);
         for reader in self.tied.remove(&id).into_iter().flatten() {
-            self.stick(reader, place);
+            self.stick(reader, cause);
         }
         for at in self.places.readers(&name) {
             let (plan, state) = (self.plans[at], self.states[at]);
@@ -241,7 +267,7 @@ impl Trace<'_> {
                         let has_run = state.has_result(reader) || state.needs_final_inputs(reader);
                         let may_run = if at == maker { is_saved } else { is_readable && !has_run };
                         if !may_run {
-                            self.stick((at, reader), place);
+                            self.stick((at, reader), cause);
                         }
                     }
                 });

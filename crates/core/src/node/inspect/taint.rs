@@ -6,6 +6,7 @@
 
 mod graph;
 mod outdating;
+mod reach;
 mod survey;
 mod unread;
 mod validity;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 
 use self::graph::Graph;
 use self::outdating::{NewPlans, Outdating};
+use self::reach::ByTasks;
 pub use self::survey::Survey;
 use super::Inspector;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
@@ -41,7 +43,7 @@ pub struct Taint {
     /// The tasks that a withdrawal names, with their editions and copies.
     named: RangeSet<TaskId>,
     /// For those editions and copies, and each task that was built on a withdrawn one, one that was named.
-    on_withdrawn: RangeMap<TaskId, TaskId>,
+    on_withdrawn: ByTasks,
     /// For each task that was built on a flagged name, such a name.
     on_flagged: RangeMap<TaskId, Arc<str>>,
     /// The node's own steps never ask for it.
@@ -238,7 +240,7 @@ impl<'a> Inspector<'a> {
     /// The withdrawn task that this one is or stands on, with the reason.
     pub fn withdrawal(&self, task: TaskId) -> Option<(TaskId, &'a Withdrawal)> {
         let marked = |task| Some((task, self.cell(task)?.withdrawn()?));
-        marked(task).or_else(|| marked(*self.marks().on_withdrawn.get(&task)?))
+        marked(task).or_else(|| marked(self.marks().on_withdrawn.cause_of(task)?))
     }
 
     /// Whether the task is withdrawn, or a read of these bytes of it is refused for an equal result that is.
@@ -263,7 +265,8 @@ impl Untraced {
         marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
         let mut twins = self.earlier.twins.clone();
         twins.extend(self.twins.clone());
-        let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
+        let (mut on_withdrawn, mut on_flagged) =
+            (ByTasks::default(), RangeMap::<_, Arc<str>>::new());
         let graph = Graph::new(&self.plans, &marked, &self.outvoted);
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
@@ -288,7 +291,7 @@ impl Untraced {
         }
         for (copy, task) in copies {
             withdrawn.insert(alone(copy));
-            on_withdrawn.insert(alone(copy), task);
+            on_withdrawn.set(alone(copy), task);
             if !graph.is(copy, |it| &it.skipped) {
                 let name = self.plans[&copy.plan].name(copy.index);
                 graph.spread(&twins, (Some(copy), name), task, &mut on_withdrawn);

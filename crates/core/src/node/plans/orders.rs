@@ -95,9 +95,9 @@ impl PlansMut<'_> {
         if self.plans.has_lost(plan) && !matches!(order, Order::Withdraw { .. }) {
             return;
         }
-        for tasks in tasks {
-            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, id, at));
-        }
+        self.cx
+            .ledger
+            .apply_to_all(plan, tasks.iter().cloned(), |_, cell| fact_of(order, cell, id, at));
     }
 
     /// A planner who can see a task's rival or successor may mean to withdraw just the one that is named.
@@ -107,15 +107,14 @@ impl PlansMut<'_> {
             return;
         }
         let replaced = self.plans.replaced(plan);
-        for tasks in tasks.iter().flat_map(|tasks| replaced.gaps(tasks)) {
-            self.cx.ledger.apply(plan, tasks, |_, cell| {
-                let withdrawn = Some(Withdrawal {
-                    copies_from: Withdrawal::ALL_COPIES,
-                    ..cell.withdrawn()?.clone()
-                });
-                Some(TaskCell::of_orders(Orders { withdrawn, ..Orders::default() }))
+        let standing = tasks.iter().flat_map(|tasks| replaced.gaps(tasks));
+        self.cx.ledger.apply_to_all(plan, standing, |_, cell| {
+            let withdrawn = Some(Withdrawal {
+                copies_from: Withdrawal::ALL_COPIES,
+                ..cell.withdrawn()?.clone()
             });
-        }
+            Some(TaskCell::of_orders(Orders { withdrawn, ..Orders::default() }))
+        });
     }
 }
 

@@ -4,8 +4,10 @@
 //! with a void input is skipped, unless it gathers that or takes only its priority from it: then it runs on
 //! the rest. A name that turns up all the same is *late*, and what was done for want of it is undone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+use rangemap::RangeSet;
 
 use super::PlansMut;
 use crate::ids::{NameKey, PlanId, TaskId};
@@ -78,9 +80,7 @@ impl PlansMut<'_> {
         inputs.retain(|name| {
             self.lookup().sealed_out(name).is_some() && self.plans.producer_of(name).is_none()
         });
-        for name in &inputs {
-            self.void(name, Some(plan));
-        }
+        self.void_all(&inputs, Some(plan));
     }
 
     /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
@@ -115,9 +115,7 @@ impl PlansMut<'_> {
         if !names.is_empty() {
             self.cx.signal(Signal::DidWithoutInput);
         }
-        for name in &names {
-            self.void(name, only);
-        }
+        self.void_all(&names, only);
     }
 
     /// Says which unsaved results of these tasks this node has lost, if they are skipped. Of any other
@@ -149,7 +147,23 @@ impl PlansMut<'_> {
         }
     }
 
-    fn void(&mut self, name: &str, only: Option<PlanId>) {
+    fn void_all<'n>(&mut self, names: impl IntoIterator<Item = &'n String>, only: Option<PlanId>) {
+        let mut skips = BTreeMap::new();
+        for name in names {
+            self.void(name, only, &mut skips);
+        }
+        for (plan, tasks) in skips {
+            self.cx.ledger.apply_to_all(plan, tasks, skip);
+        }
+    }
+
+    /// Adds the tasks that cannot do without the name to `skips`.
+    fn void(
+        &mut self,
+        name: &str,
+        only: Option<PlanId>,
+        skips: &mut BTreeMap<PlanId, RangeSet<u32>>,
+    ) {
         // The shelf tells whether the name has been counted only if the counts are up to date.
         self.count_names();
         let counted = self.storage.shelf().holds(NameKey::of(name));
@@ -166,7 +180,7 @@ impl PlansMut<'_> {
             let Some(known) = self.plans.get_mut(&plan) else { continue };
             let block = known.plan.block(tasks.start);
             if block.needed_inputs().contains(&position) {
-                self.cx.ledger.apply(plan, tasks, skip);
+                skips.entry(plan).or_default().insert(tasks);
             } else if !is_filed {
                 known.do_without(tasks.clone(), position, counted);
                 self.skip_emptied(plan, tasks.clone());

@@ -4,9 +4,11 @@ use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order};
 use corvid_core::plan::{BlockDef, Draft, PlanDef, Repeat};
 use corvid_core::time::{HOUR, MINUTE, SOL};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::bench::{Bench, Disk, NODES};
-use crate::{block, plan};
+use crate::{block, plan, torment};
 
 /// Two of the plans here fit, and three do not.
 const LIMIT: usize = 1_200_000;
@@ -72,6 +74,21 @@ fn so_do_those_of_witnesses_that_are_each_full_of_their_own() {
     bench.put(0, "raw", "frame");
     bench.link_all();
     assert!(run_within_limit(&mut bench, |it| it.finals.len() == 2 * plans.len()));
+}
+
+/// A start may leave a plan waiting of which the node has jobs, results and votes.
+#[test]
+fn they_keep_to_the_limit_under_faults() {
+    for seed in 0..12 {
+        let mut bench = with_little_memory();
+        submit_apart(&mut bench, 0..NODES, "raw");
+        (0..NODES).for_each(|node| bench.put(node, "raw", "frame"));
+        let watch = |bench: &Bench| assert!((0..NODES).all(|it| awake(bench, it) <= 2 * LIMIT));
+        torment(&mut bench, &mut StdRng::seed_from_u64(seed), watch);
+        (0..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+        bench.link_all();
+        assert!(run_within_limit(&mut bench, |it| !it.finals.is_empty()), "seed {seed}");
+    }
 }
 
 #[test]

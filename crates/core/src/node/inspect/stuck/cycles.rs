@@ -23,15 +23,13 @@ impl Trace<'_> {
             while self.fate(spot) == Fate::Hopeful && path.insert(spot) {
                 spot = waits[&spot];
             }
-            let place = if let Fate::Stuck(place) = self.fate(spot) {
-                place
-            } else {
-                self.obstacles.push(self.as_obstacle(spot, Bar::Cycle));
-                self.obstacles.len() as u32 - 1
+            let cause = match self.fate(spot) {
+                Fate::Stuck => self.cause(spot),
+                _ => self.list(self.as_obstacle(spot, Bar::Cycle)),
             };
             spot = first;
             while self.fate(spot) == Fate::Hopeful {
-                self.stick(spot, place);
+                self.stick(spot, cause);
                 spot = waits[&spot];
             }
         }

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeMap;
-
+use super::reach::Reach;
 use super::{AllTwins, Marked, alone};
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::BatchId;
@@ -86,12 +85,12 @@ impl<'a> Graph<'a> {
 
     /// Gives `cause` to every task that has none, and is one of the `twins` of that task, or stands on
     /// this name as either made it.
-    pub fn spread<C: Clone + Eq>(
+    pub fn spread<C>(
         &self,
         twins: &AllTwins,
         (mut maker, mut name): (Option<TaskId>, String),
         cause: C,
-        reached: &mut RangeMap<TaskId, C>,
+        reached: &mut impl Reach<C>,
     ) {
         let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
         let is_filed = |a: TaskId, b: TaskId| {
@@ -105,11 +104,7 @@ impl<'a> Graph<'a> {
         };
         let (mut is_skipped, mut within) = (false, None);
         loop {
-            let mut reach = |tasks: Range<TaskId>| {
-                let gaps = Vec::from_iter(reached.gaps(&tasks));
-                reached.extend(gaps.iter().map(|gap| (gap.clone(), cause.clone())));
-                unfollowed.extend(gaps);
-            };
+            let mut reach = |tasks| unfollowed.extend(reached.reach(tasks, &cause));
             let own = |plan| Some(TaskId { plan, index: self.plans.get(&plan)?.producer(&name)? });
             // Nothing stands on a task that was skipped.
             if !is_skipped {

@@ -36,7 +36,7 @@ impl Taint {
     pub fn validity(&self, task: TaskId) -> Validity {
         let (revised, replaced) = (self.outdating(), self.outdating().replaced.contains(&task));
         Validity {
-            withdrawn: self.named.contains(&task) || self.on_withdrawn.contains_key(&task),
+            withdrawn: self.named.contains(&task) || self.on_withdrawn.tasks.contains_key(&task),
             withdrawn_itself: self.named.contains(&task),
             replaced,
             forked: revised.forked.contains(&task),
@@ -51,7 +51,7 @@ impl Taint {
         for tasks in runs.into_iter().map(|(plan, tasks)| TaskId::range(plan, tasks)) {
             let (mut sound, mut standing, mut current) = (0, 0, 0);
             for unnamed in self.named.gaps(&tasks) {
-                sound += self.on_withdrawn.gaps(&unnamed).map(size).sum::<u32>();
+                sound += self.on_withdrawn.tasks.gaps(&unnamed).map(size).sum::<u32>();
             }
             for unreplaced in revised.replaced.gaps(&tasks) {
                 current += revised.outdated.gaps(&unreplaced).map(size).sum::<u32>();
@@ -69,7 +69,7 @@ impl Taint {
         let mut plans = BTreeSet::new();
         let next = |after: &TaskId| {
             let rest = *after..TaskId { plan: PlanId([u8::MAX; 8]), index: u32::MAX };
-            let withdrawn = self.on_withdrawn.overlapping(&rest).next().map(|it| it.0.start);
+            let withdrawn = self.on_withdrawn.tasks.overlapping(&rest).next().map(|it| it.0.start);
             let outdated = self.outdating().outdated.overlapping(&rest).next().map(|it| it.0.start);
             let named = self.named.overlapping(&rest).next().map(|it| it.start);
             [withdrawn, outdated, named].into_iter().flatten().min()

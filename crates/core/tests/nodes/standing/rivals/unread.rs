@@ -84,9 +84,8 @@ fn known_issue_one_without_a_gist_does() {
     );
 }
 
-#[test]
-fn a_wide_result_is_held_back_only_if_the_outlines_lead_to_the_unread_plan() {
-    let mut bench = with_gists();
+/// Whether it is awaited for a gather of raw data, one of its outputs, and one that is built on each.
+fn is_awaited_for_wide_results(mut bench: Bench) -> [bool; 4] {
     let mut gather = |name: &str, input: &str| {
         let blocks = vec![block(name, 1, &[&format!("{input}/{{1..300}}")], false)];
         TaskId { plan: bench.submit(1, &file_named(name, blocks)), index: 0 }
@@ -98,8 +97,18 @@ fn a_wide_result_is_held_back_only_if_the_outlines_lead_to_the_unread_plan() {
     let first = vec![TaskId { plan: unread, index: 0 }.alone()];
     bench.command(0, Command::Order { plan: unread, tasks: first, order }).unwrap();
     tell_all_but_the_definition(&mut bench, unread, &[1]);
-    let awaited = tasks.map(|it| bench.hosts[1].node.inspect(0).unread_plan_behind(it, None));
-    assert_eq!(awaited, [None, Some(unread), Some(unread), None]);
+    tasks.map(|it| bench.hosts[1].node.inspect(0).unread_plan_behind(it, None) == Some(unread))
+}
+
+#[test]
+fn a_wide_result_is_held_back_only_if_the_outlines_lead_to_the_unread_plan() {
+    assert_eq!(is_awaited_for_wide_results(with_gists()), [false, true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "it waits for an unrelated plan")]
+fn known_issue_without_a_gist_a_wide_result_is_held_back() {
+    assert!(!is_awaited_for_wide_results(Bench::new())[0], "it waits for an unrelated plan");
 }
 
 #[test]
