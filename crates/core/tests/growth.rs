@@ -175,6 +175,25 @@ fn a_seal_does_not_have_a_wide_gathers_inputs_spelt_again() {
 }
 
 #[test]
+fn a_wide_gathers_inputs_are_not_looked_up_for_each_status_of_a_peer() {
+    check_growth(5_000, 3, |frames| {
+        let mut bench = Bench::new();
+        (1..=frames).for_each(|it| bench.put(0, &format!("raw/{it}"), "frame"));
+        let gather =
+            BlockDef { runtime: HOUR, ..block("all", 8, &[&format!("raw/{{1..{frames}}}")]) };
+        bench.submit(0, &plan(vec![gather]));
+        bench.messages_of_a_meeting(0, 1);
+        bench.wait(MINUTE);
+        let mut meet = || {
+            bench.cut(0, 1);
+            bench.messages_of_a_meeting(0, 1);
+        };
+        meet();
+        allocated(meet).allocations as u64
+    });
+}
+
+#[test]
 fn an_input_that_all_gathers_do_without_is_kept_once() {
     check_growth(10, 2, |shared| {
         let (mut bench, inputs) = (linked(), format!("lib/{{1..{shared}}}"));

@@ -40,6 +40,7 @@ pub struct Work {
     ratings: findings::Ratings,
     earmarks: BTreeMap<NodeId, Earmarks>,
     haste: sharing::Haste,
+    wide_packs: sharing::WidePacks,
     vanishings: claims::Vanishings,
 }
 

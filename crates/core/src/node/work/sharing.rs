@@ -8,6 +8,7 @@ mod haste;
 mod relaying;
 mod returns;
 mod sifting;
+mod wide;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 
 pub use self::haste::Haste;
 use self::returns::Sold;
+pub use self::wide::WidePacks;
 use super::WorkMut;
 use crate::ids::{NodeId, PackId, TaskId};
 use crate::node::demand::{Duty, State};
@@ -223,8 +225,13 @@ impl WorkMut<'_> {
 
     /// The packs with those of the task's inputs that are here, if all of them are closed.
     fn input_packs(&self, task: TaskId, looked_up: &mut u32) -> Option<Packs> {
+        let inputs = self.plans[&task.plan].plan.block(task.index).input_count;
+        *looked_up += inputs;
+        self.work.wide_packs.get_or((task, inputs), self.cx.now, || self.look_up_packs(task))
+    }
+
+    fn look_up_packs(&self, task: TaskId) -> Option<Packs> {
         let mut packs = Packs::new();
-        *looked_up += self.plans[&task.plan].plan.block(task.index).input_count;
         for (name, _) in self.plans[&task.plan].real_inputs(task.index) {
             let Ok(place) = self.lookup().input_copy(task.plan, &name) else { continue };
             let stored = self.storage.shelf().pack_at(place);
