@@ -77,3 +77,13 @@ fn tasks_that_are_ready_or_short() {
         assert_eq!(bench.hosts[0].jobs.is_empty(), inputs.len() > 1);
     }
 }
+
+/// Here it is all that is allocated, which shows whether a step goes through each task.
+#[test]
+fn a_cancel_of_tasks_that_are_ready() {
+    let (_turn, mut bench) = (take_turn(), Bench::new());
+    let plan = bench.submit(0, &plan(vec![block("t", TASKS.into(), &[])]));
+    let bytes = allocated(|| order_first_stage(&mut bench, plan, Order::Cancel)).bytes_allocated;
+    assert!(bytes < 20 * TASKS as usize, "{bytes} bytes");
+    bench.hosts[0].node.check_invariants().unwrap();
+}

@@ -10,7 +10,7 @@ use super::chains::Step;
 use super::chains::{Chains, Front};
 use super::groups::Groups;
 use super::missing::{ShortChange, rank};
-use super::task_set::TaskSet;
+use super::task_set::{TaskSet, each, only};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::node::context::BUSY_TASKS;
 use crate::node::directory::Directory;
@@ -119,12 +119,24 @@ impl Agenda {
     }
 
     pub fn within(&self, plan: PlanId, tasks: Range<u32>) -> impl Iterator<Item = (TaskId, Duty)> {
-        self.duties.overlapping(TaskId::range(plan, tasks.clone())).flat_map(
-            move |(range, &duty)| {
-                let indices = range.start.index.max(tasks.start)..range.end.index.min(tasks.end);
-                indices.map(move |index| (TaskId { plan, index }, duty))
-            },
-        )
+        self.runs(plan, tasks).flat_map(|(run, duty)| each(&run).map(move |task| (task, duty)))
+    }
+
+    pub fn runs(
+        &self,
+        plan: PlanId,
+        tasks: Range<u32>,
+    ) -> impl Iterator<Item = (Range<TaskId>, Duty)> {
+        let all @ Range { start, end } = TaskId::range(plan, tasks);
+        let runs = self.duties.overlapping(all);
+        runs.map(move |(run, &duty)| (run.start.max(start)..run.end.min(end), duty))
+    }
+
+    /// Takes one of the [`Self::runs`] off.
+    pub fn end(&mut self, run: Range<TaskId>, duty: Duty) {
+        self.duties.remove(run.clone());
+        self.count -= (run.end.index - run.start.index) as usize;
+        self.file(run, duty, false);
     }
 
     /// Only tasks that could start now count as ready.
@@ -200,17 +212,17 @@ impl Agenda {
         if before == duty {
             return;
         }
-        let range = TaskId::range(task.plan, task.alone());
+        let range = only(task);
         match duty {
             Some(duty) => self.duties.insert(range, duty),
             None => self.duties.remove(range),
         }
         self.count = self.count + usize::from(duty.is_some()) - usize::from(before.is_some());
         if let Some(duty) = before {
-            self.file(task, duty, false);
+            self.file(only(task), duty, false);
         }
         if let Some(duty) = duty {
-            self.file(task, duty, true);
+            self.file(only(task), duty, true);
         }
         if let Some(duty) = duty.filter(|it| it.is_on_sale())
             && let Some(queue) = self.lanes.get_mut(&duty.lane()).filter(|it| it.ready.len() == 1)
@@ -228,14 +240,16 @@ impl Agenda {
         }
     }
 
-    /// Enters a duty in its lane and list, or takes it out again if it is no longer `present`.
-    fn file(&mut self, task: TaskId, duty: Duty, present: bool) {
+    /// Enters like duties in their lane and list, or takes them out again if they are no longer `present`.
+    fn file(&mut self, run: Range<TaskId>, duty: Duty, present: bool) {
         if duty.rides {
             return;
         }
-        let list =
-            |set: &mut TaskSet| _ = if present { set.insert(task) } else { set.remove(&task) };
-        let count = |sum: &mut u64, by| *sum = if present { *sum + by } else { *sum - by };
+        let list = |set: &mut TaskSet| set.turn(run.clone(), present);
+        let tasks = u64::from(run.end.index - run.start.index);
+        let count = |sum: &mut u64, by: u64| {
+            *sum = if present { *sum + by * tasks } else { *sum - by * tasks }
+        };
         let queue = self.lanes.entry(duty.lane()).or_default();
         match duty.filed_as() {
             State::Waiting | State::Short => {
@@ -243,15 +257,16 @@ impl Agenda {
                 count(&mut queue.waiting_tasks, 1);
                 if duty.state == State::Short {
                     list(&mut self.short);
-                    let rank = rank(task.plan, duty.urgency);
-                    self.short_changes.push(ShortChange { task, rank, is_short: present });
+                    let rank = rank(run.start.plan, duty.urgency);
+                    let change = |task| ShortChange { task, rank, is_short: present };
+                    self.short_changes.extend(each(&run).map(change));
                 }
             }
             State::Ready => {
                 count(&mut queue.ready_work, duty.work);
                 list(&mut queue.ready);
                 let file = if present { Groups::add } else { Groups::remove };
-                file(&mut self.groups, task, duty.lane(), duty.work);
+                file(&mut self.groups, run, duty.lane(), duty.work);
             }
             State::Misfit => list(&mut self.misfits),
             State::PutOff => list(&mut self.put_off),

@@ -4,6 +4,7 @@
 //! for nothing but slots, so it is sold with the chain's head as if it were ready.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rangemap::RangeSet;
 
@@ -48,6 +49,10 @@ pub struct Chains {
 impl Chains {
     pub fn mark_stale(&mut self, task: TaskId) {
         self.stale.insert(TaskId::range(task.plan, task.alone()));
+    }
+
+    pub fn mark_all_stale(&mut self, run: Range<TaskId>) {
+        self.stale.insert(run);
     }
 
     pub fn is_stale(&self) -> bool {

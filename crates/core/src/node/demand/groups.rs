@@ -1,6 +1,7 @@
 //! The ready tasks by the pack that holds their lead input, which is what it costs to move them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rangemap::RangeMap;
 
@@ -27,20 +28,23 @@ pub struct Groups {
 }
 
 impl Groups {
-    pub fn add(&mut self, task: TaskId, lane: LaneId, work: Millis) {
-        self.unsorted.insert(only(task), (lane, work));
+    /// Each of the tasks has that much `work`.
+    pub fn add(&mut self, run: Range<TaskId>, lane: LaneId, work: Millis) {
+        self.unsorted.insert(run, (lane, work));
     }
 
-    pub fn remove(&mut self, task: TaskId, lane: LaneId, work: Millis) {
-        let Some(&pack) = self.packs.get(&task) else { return self.unsorted.remove(only(task)) };
-        self.packs.remove(only(task));
-        let key = (lane, pack);
-        let group = self.groups.get_mut(&key).expect("a sorted task is in its group");
-        group.tasks.remove(&task);
-        group.work -= work;
-        if group.tasks.is_empty() {
-            self.groups.remove(&key);
+    pub fn remove(&mut self, run: Range<TaskId>, lane: LaneId, work: Millis) {
+        for (sorted, &pack) in self.packs.overlapping(&run) {
+            let tasks = sorted.start.max(run.start)..sorted.end.min(run.end);
+            let group = self.groups.get_mut(&(lane, pack)).expect("a sorted task is in its group");
+            group.work -= work * u64::from(tasks.end.index - tasks.start.index);
+            group.tasks.turn(tasks, false);
+            if group.tasks.is_empty() {
+                self.groups.remove(&(lane, pack));
+            }
         }
+        self.packs.remove(run.clone());
+        self.unsorted.remove(run);
     }
 
     /// Sorts up to so many of the tasks that have become ready since the last call, the last first.

@@ -1,6 +1,7 @@
 //! The running jobs, and what this node can take on beside them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::failures::Failures;
 use super::occupancy::Occupancy;
@@ -111,6 +112,10 @@ impl Slots {
                 effects.push(Effect::Stop(id));
             }
         }
+    }
+
+    pub fn runs_any(&self, tasks: &Range<TaskId>) -> bool {
+        self.jobs.values().filter_map(|job| job.task()).any(|task| tasks.contains(&task))
     }
 
     pub fn can_run(&self, cx: &Context, block: &Block) -> bool {

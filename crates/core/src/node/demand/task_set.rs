@@ -42,8 +42,7 @@ impl TaskSet {
     pub fn insert(&mut self, task: TaskId) -> bool {
         let is_new = !self.contains(&task);
         if is_new {
-            self.runs.insert(only(task));
-            self.len += 1;
+            self.turn(only(task), true);
         }
         is_new
     }
@@ -52,10 +51,21 @@ impl TaskSet {
     pub fn remove(&mut self, task: &TaskId) -> bool {
         let was_there = self.contains(task);
         if was_there {
-            self.runs.remove(only(*task));
-            self.len -= 1;
+            self.turn(only(*task), false);
         }
         was_there
+    }
+
+    /// Takes a run of one plan of which it has no task, or else drops one of which it has all.
+    pub fn turn(&mut self, run: Range<TaskId>, is_present: bool) {
+        let count = (run.end.index - run.start.index) as usize;
+        if is_present {
+            self.runs.insert(run);
+            self.len += count;
+        } else {
+            self.runs.remove(run);
+            self.len -= count;
+        }
     }
 
     pub fn first(&self) -> Option<TaskId> {

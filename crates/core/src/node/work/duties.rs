@@ -19,6 +19,8 @@ use crate::plan::Block;
 /// A token that has been handed on this often no longer goes to the site of its lead input, which
 /// may have sent it away for lack of room. The input is fetched instead.
 const HOPS_TO_SITE: u32 = 4;
+/// So many like duties end together, since one order can end millions.
+const LONG_RUN: usize = 64;
 
 impl WorkMut<'_> {
     pub fn review_all_duties(&mut self) {
@@ -46,7 +48,22 @@ impl WorkMut<'_> {
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
         let (mut unrated, mut to_confirm, mut reviews) = (Vec::new(), Vec::new(), Vec::new());
         let mut arrears = std::mem::take(&mut self.agenda.arrears);
-        let ended = |tasks| self.agenda.within(plan, tasks).map(|(task, _)| (task, None));
+        let mut long_ends = Vec::new();
+        let mut ended = |tasks| {
+            let mut ends: SmallVec<[_; 4]> = SmallVec::new();
+            for (run, duty) in self.agenda.runs(plan, tasks) {
+                let tasks = run.start.index..run.end.index;
+                let is_plain = || {
+                    !self.slots.runs_any(&run)
+                        && known.plan.by_block(tasks.clone()).all(|it| it.1.output().is_none())
+                };
+                match tasks.len() >= LONG_RUN && is_plain() {
+                    true => long_ends.push((run, duty)),
+                    false => ends.extend(tasks.map(|index| (TaskId { plan, index }, None))),
+                }
+            }
+            ends
+        };
         if self.plans.standing.is_pending(plan) {
             updates.extend(ended(std::mem::take(&mut tasks)));
             // Its shared inputs are fetched meanwhile.
@@ -171,6 +188,12 @@ impl WorkMut<'_> {
         };
         if updates.iter().any(lacks_input) {
             self.cx.signal(Signal::DatasetLacking);
+        }
+        for (run, duty) in long_ends {
+            if has_chains {
+                self.agenda.chains.mark_all_stale(run.clone());
+            }
+            self.agenda.end(run, duty);
         }
         for (task, duty) in updates {
             if has_chains {
