@@ -44,11 +44,13 @@ hand it back and forth. Three runs do not wait: one after an excused loss, one t
 
 **Found by** the swarm, in seed 2335060032. A lost run was written down only for the output that the job had been started for. That one failed, and a later run for its sibling made it and threw it away.
 
-**Fix.** The loss is written down for every output that needs a run, so they wait, run and fail together. Storing the output was the first plan, but the witnesses give up within seconds, before the sibling's run ends.
+**Fix.** Witnesses see no dead end for such an output while another of its process may still run, and a run keeps an output that has no attempt left. Neither would do alone, since the witnesses give up within seconds.
 
-**Test.** `outputs_share_the_attempts_that_their_process_loses` in crates/sim/tests/sim/outputs.rs.
+**The first fix** wrote each loss down for every output, so that they failed together. Its test showed that both outputs then failed after eight crashes, which both had survived before. It was undone.
 
-**Cost.** A process has one task's attempts, and not that many for each output. One that kills its node does so that much less often.
+**Test.** `no_output_fails_for_its_lost_runs_while_a_run_for_another_may_make_it` in crates/sim/tests/sim/outputs.rs failed before.
+
+**Cost.** The outputs of a process that kills its node read `failing` until the last has used up its attempts.
 
 ## What no fix can end
 

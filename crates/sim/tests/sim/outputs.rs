@@ -119,8 +119,8 @@ fn a_run_for_a_retried_output_flags_a_sibling_of_any_size_that_it_does_not_match
 }
 
 #[test]
-fn outputs_share_the_attempts_that_their_process_loses() -> Outcome {
-    for crashes in [5, 8] {
+fn no_output_fails_for_its_lost_runs_while_a_run_for_another_may_make_it() -> Outcome {
+    for crashes in [5, 15, 16] {
         let mut world = basin(&meshes(1, "10m", "nodes = ['rover-1']"));
         world.connect_all(&ALL, FAST);
         let names = ["mesh/1/cloud", "mesh/1/preview"];
@@ -136,8 +136,8 @@ fn outputs_share_the_attempts_that_their_process_loses() -> Outcome {
             world.inject(ROVER, FaultKind::Crash { lasting: SECOND });
         }
         world.run_for(24 * HOUR)?;
-        let saved = names.map(|it| world.audit().was_saved(it));
-        assert_eq!(saved, [crashes == 5; 2], "after {crashes} crashes");
+        let accepted = names.map(|it| world.audit().is_final(it));
+        assert_eq!(accepted, [crashes < 16; 2], "after {crashes} crashes");
     }
     Ok(())
 }

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use super::AcceptanceMut;
 use super::backing::Backing;
-use crate::ids::PlanId;
+use crate::ids::{PlanId, TaskId};
 use crate::io::{Effect, Notice};
 use crate::ledger::findings::Findings;
 use crate::ledger::task::{Motion, TaskCell, is_result};
 use crate::ledger::timing::Timing;
 use crate::ledger::voting::Voter;
 use crate::ledger::{BatchId, guards};
-use crate::node::context::{Case, Chances, DeadEnd};
+use crate::node::context::{Case, Chances, DeadEnd, lost_runs};
 use crate::node::directory::{Known, due};
 
 impl AcceptanceMut<'_> {
@@ -84,6 +84,26 @@ impl AcceptanceMut<'_> {
     fn chances(&self) -> Chances {
         let offered = self.neighbours.peers.values().flat_map(|peer| &peer.kinds);
         Chances::of(self.cx, offered.copied().collect())
+    }
+
+    /// Whether any of these tasks has lost runs, and may yet be made by a run for another output of its process.
+    fn awaits_sibling(
+        &self,
+        chances: &Chances,
+        (plan, known): (PlanId, &Known),
+        tasks: Range<u32>,
+        cell: &TaskCell,
+    ) -> bool {
+        let will_run = |index| {
+            let verify = known.plan.block(index).verify;
+            self.cx.ledger.task(TaskId { plan, index }).is_some_and(|it| {
+                it.needs_run(verify, usize::MAX)
+                    && (!it.is_spent(self.cx.attempts()) || chances.awaits_retrial(it))
+            })
+        };
+        known.plan.block(tasks.start).output().is_some()
+            && lost_runs(cell).any(|(_, loss)| loss.counts())
+            && tasks.flat_map(|task| known.plan.outputs_with(task)).any(will_run)
     }
 
     /// The only witness of a plan can open no term, so no result can be accepted, and a failure has
@@ -159,6 +179,9 @@ impl AcceptanceMut<'_> {
                             Some(DeadEnd::Cancelled) => false,
                             Some(DeadEnd::Version | DeadEnd::Hosts) => {
                                 known.may_judge_by_fleet_file(self.cx, cell)
+                            }
+                            Some(DeadEnd::Attempts) => {
+                                !self.awaits_sibling(&chances, (plan, known), tasks.clone(), cell)
                             }
                             Some(_) => true,
                         }

@@ -173,21 +173,11 @@ impl WorkMut<'_> {
         }
     }
 
-    /// The outputs of a process share its losses, or one could fail while a run for another made it.
     pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
         let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.closed) else { return };
         // Any node can go down once, whatever it runs.
         let counts = alone && must_run_alone(cell) && losses(cell).any(|node| node == self.cx.me);
-        let loss = Failure { excused: !counts, ..Failure::of(Cause::Lost) };
-        self.run_failed(task, run, loss, 0);
-        for other in self.outputs_with(task).into_iter().filter(|&other| other != task) {
-            let verify = self.plans[&task.plan].plan.block(other.index).verify;
-            let cell =
-                self.cx.ledger.task(other).filter(|it| it.needs_run(verify, self.cx.attempts()));
-            if let Some(epoch) = cell.map(|cell| cell.epoch()) {
-                self.cx.ledger.add_to_task(other, TaskCell::run(run, epoch, loss.into()));
-            }
-        }
+        self.run_failed(task, run, Failure { excused: !counts, ..Failure::of(Cause::Lost) }, 0);
     }
 
     /// Marks this node's losses as by chance, once all that the last start took with it has finished.

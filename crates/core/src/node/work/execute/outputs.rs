@@ -120,8 +120,13 @@ impl WorkMut<'_> {
     fn as_job(&self, job: &Running, task: TaskId, failed: bool) -> Option<Running> {
         let (known, cell) = (self.plans.get(&task.plan)?, self.cx.ledger.task(task)?);
         let block = known.plan.block(task.index);
-        let is_needed = cell.needs_run(block.verify, self.cx.attempts())
-            && !self.has_had_turn(self.cx.me, block, cell)
+        let is_due = match cell.is_spent(self.cx.attempts()) {
+            // It takes no attempt to keep what has been made.
+            true => !failed && !cell.has_had_say(self.cx.me, block.verify),
+            false => !self.has_had_turn(self.cx.me, block, cell),
+        };
+        let is_needed = is_due
+            && cell.needs_run(block.verify, usize::MAX)
             && (job.lineage.provisional.is_empty() || !cell.needs_final_inputs(self.cx.attempts()));
         // A second result can still keep a wrong one from being accepted, and this is no larger than
         // what the job has to send anyway.
