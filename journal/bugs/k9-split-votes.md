@@ -23,3 +23,5 @@ and the ledger said which runs differ. It says only which are the same, so votes
 
 **Tests.** `a_task_whose_votes_are_split_for_good_is_disputed` in crates/core/tests/nodes/dead_ends.rs.
 `a_task_is_accepted_though_two_differing_runs_got_votes` in crates/core/tests/nodes/known_issues.rs is expected to fail.
+
+`why` used to say to fix the program, though a faulty node may have made the run that differs. It now names both.

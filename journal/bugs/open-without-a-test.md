@@ -7,7 +7,6 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **Some whole binaries count as scripts,** since they do not [end where their last part does](a-copy-that-pauses.md#a-binary-says-how-long-it-is): those that were patched or have data appended, and conda-forge's Go programs. They then need a vouch. No fix was tried.
-- **`why` blames the program** for a task that is disputed because a faulty node ran it. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.

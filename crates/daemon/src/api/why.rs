@@ -275,7 +275,7 @@ fn about_task(
             format!("{failed}, because no node is left that may give it the run that it needs{unless}")
         }
         Wait::Replacement(DeadEnd::SplitVotes) => {
-            format!("{failed}, because its votes are split between runs that differ; fix the program and redo it")
+            format!("{failed}, because its votes are split between runs that differ; redo it, once the program or the node that made them differ is mended")
         }
         Wait::Replacement(_) => {
             format!("{failed}, because no two of its runs gave the same bytes; fix the program and redo it{unless}")
