@@ -38,3 +38,30 @@ A short queue in a foreseen cut is now [left to its holder](../decisions/repeats
 **What is left.** On seeds 101 to 136, which had no part in the choice, twelve rovers went from 95.45% to 97.22%. All but seed 119 now reach 99%. There every task has run by hour 12.5, and none gets more than three votes, whenever it is claimed. That is a wait for witnesses, as in [K8](k8-acceptance-waits-for-witnesses.md). With twelve rovers and a deadline of 6 hours, 86.7% are on time against 83.4%, and seven of 24 seeds miss 99%. Those were not traced.
 
 **Test.** `a_rover_that_dies_in_a_foreseen_cut_is_claimed_from_in_time` and `a_dead_rovers_tasks_are_on_time_with_a_deadline_of_12_hours` in crates/drills/tests/drills.rs. The second was expected to fail, and has the same seeds and limit.
+
+## Six hours, traced
+
+With twelve rovers and 6 hours, seven of seeds 101 to 124 missed 99% at b518101f. A model printed the home's ledger and claims for six of them.
+
+| Tasks on time, of 5,000 | 107 | 109 | 111 | 114 | 115 | 116 | 119 | All 24 | Slot hours repeated |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Before | 3,926 | 3,840 | 1,862 | 3,023 | 4,740 | 1,353 | 0 | 103,744 | 16.6 |
+| **Less doubt for work beyond the holder's slots** | 4,488 | 3,899 | 1,862 | 3,984 | 4,998 | 1,530 | 0 | 105,761 | 16.4 |
+| An heir claims when the lease ends | 5,000 | 3,172 | 2,622 | 4,394 | 5,000 | 1,869 | 0 | 106,996 | 290.3 |
+| Every node does | 5,000 | 3,224 | 2,728 | 4,483 | 4,994 | 2,996 | 0 | 108,425 | 561.7 |
+
+**Partly fixed.** No claim was weighed until the heir doubted the holder by 0.2, which took two hours. That is the price of a repeat, but work that a cut-off holder cannot get to is not repeated. For it 0.05 now does.
+`work_that_its_holder_could_never_do_alone_is_claimed_on_less_doubt` failed before. On seeds 131 to 154, which were not tuned on, 119,710 became 119,794. With 12 hours, all of seeds 131 to 142 were on time before and after.
+
+**Open.** Five seeds miss even if all claim as soon as the lease allows. In 109, 116 and 119 every task has run before the deadline, and its result or its votes lack a contact. In 119 the open term has lost its majority, as in [K8](k8-acceptance-waits-for-witnesses.md).
+
+**The regimes.** This, [the change for short cuts](a-short-cut-repeats-work.md#the-large-repeats-traced) and [that for a lone home](lone-home-waits-after-one-contact.md) were measured together, with `--rovers 20 --sols 1 --groups 20 --grain 10` and seeds 8801 and 8802.
+The storm had four sols. The full size was not run.
+
+| Regime | Change in tasks on time | Slot hours repeated, in both |
+| --- | --- | --- |
+| `reference`, `thin`, `drives`, `cut-off-teams`, `home-down` | None | Within 0.4 |
+| `tactical` | None | 43.5 to 48.3 |
+| `overload` | +2 and +1, of 6,710 | 58.6 to 55.9 |
+| `lander-lost` | -10 and 0, of 6,710 | The same |
+| `storm` | -7 and -13, of 26,840 | 75.1 to 77.4 |

@@ -1,4 +1,4 @@
-# A lone home waited again after one short contact (partly open)
+# A lone home waited again after one short contact
 
 A tester that is a model found it on real nodes, with [a script](../../tests/bugs/lone-home-waits-after-one-contact/README). It is what the first fix of [the wait for absent holders](cut-off-home-waits-for-absent-holders.md) had left.
 
@@ -12,5 +12,12 @@ A tester that is a model found it on real nodes, with [a script](../../tests/bug
 
 **Test.** `a_home_that_took_a_plan_alone_waits_for_no_holder` has a case with a visit, which failed before.
 
-**Left.** The script still fails, in four runs of four. In the three that were looked at, the visitor itself held the task that `why` was asked about. It knows of the plan, and likely runs its tasks out of sight,
-so the home cannot tell that from any other cut, and waits eight spans. A lone home could claim whatever is past its deadline. That was not tried, since it would repeat work in every storm.
+## The visitor's own tasks
+
+The script still failed, since the visitor itself held tasks. It knows of the plan, and likely runs them out of sight, so the home waited eight spans, as in any other cut.
+
+**Fix.** A lone home with nothing to do claims what is past its deadline, once the holder has been silent for half a span. A wait of two spans passed the script too, but leaves a planner waiting for nothing.
+
+**Test.** The script, and `a_lone_home_waits_for_a_visitor_only_until_the_deadline` in crates/sim/tests/sim/stragglers.rs. Both failed before.
+
+**Cost.** That work mostly runs twice. The fear was that it would in every storm, but [a small one](k17-dead-rover-claimed-too-late.md#six-hours-traced) repeated only 3% more.

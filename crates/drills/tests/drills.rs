@@ -70,6 +70,26 @@ fn a_shorter_cut_wastes_under_half_of_what_a_plain_lease_does() -> Result<()> {
     Ok(())
 }
 
+/// In these basins the home has little help, and doubts the rover just enough to claim from it.
+#[test]
+fn a_slight_doubt_does_not_claim_a_whole_queue_long_before_its_deadline() -> Result<()> {
+    let case = |seed| DeadRover { seed, ..silent_rover(SOL, Fate::CutOff(8 * HOUR)) };
+    let wasted = |seed| Ok(case(seed).play("escrow")?.wasted_hours);
+    let hours: Vec<f64> = [11, 17, 20, 21].map(wasted).into_iter().collect::<Result<_>>()?;
+    assert!(hours.iter().sum::<f64>() < 14.0, "{hours:?}");
+    Ok(())
+}
+
+#[test]
+fn work_that_its_holder_could_never_do_alone_is_claimed_on_less_doubt() -> Result<()> {
+    let case =
+        |seed| DeadRover { seed, rovers: 12, tokens: 5_000, deadline: 6 * HOUR, fate: Fate::Dead };
+    let on_time = |seed| Ok(case(seed).play("escrow")?.on_time);
+    let basins: Vec<u64> = [107, 114, 115].map(on_time).into_iter().collect::<Result<_>>()?;
+    assert!(basins.iter().sum::<u64>() > 12_500, "{basins:?}");
+    Ok(())
+}
+
 #[test]
 fn a_storm_leaves_two_copies_and_refuses_no_raw_data() -> Result<()> {
     for together in [false, true] {

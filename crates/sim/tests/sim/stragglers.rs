@@ -166,3 +166,24 @@ fn a_home_that_took_a_plan_alone_waits_for_no_holder() -> Outcome {
     }
     Ok(())
 }
+
+/// The visitor runs its share out of sight.
+#[test]
+fn a_lone_home_waits_for_a_visitor_only_until_the_deadline() -> Outcome {
+    let keys = "runtime = '60s'\ndeadline = '2h'";
+    let mut world = with_plan(Script::new().rovers(3, "64 GB").landers(2), "rover-1", 60, keys);
+    let all = connect_fleet(&mut world);
+    world.run_for(SUBMITTED - 10 * MINUTE)?;
+    world.cut_all(&all);
+    world.run_for(11 * MINUTE)?;
+    world.connect(all[0], all[1], FAST);
+    world.run_for(MINUTE)?;
+    world.cut(all[0], all[1]);
+    let has_all = |world: &Simulation| {
+        (1..=60).all(|i| world.node(all[0]).unwrap().locate(&format!("t/{i}")).is_some())
+    };
+    assert!(!world.wait_for(2 * HOUR - 5 * MINUTE, has_all)?, "it does not wait for the visitor");
+    assert!(world.wait_for(HOUR, has_all)?, "it waits beside an idle slot");
+    audited(world);
+    Ok(())
+}
