@@ -46,6 +46,8 @@ pub enum Doubt {
     Inputs,
     #[error("a folder on the way to a path that it may read had its times or mode set")]
     Ways,
+    #[error("the kernel did not keep which files it had looked for in its working folder")]
+    Lookups,
 }
 
 impl Doubt {

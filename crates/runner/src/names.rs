@@ -62,18 +62,11 @@ impl Output {
     }
 }
 
-/// Programs cut a path at a dot to name other files, so none but an extension has one. A program that only
-/// prints gets its inputs by relative paths, which `$PWD/` may precede as they are.
-pub fn fill(
-    template: &[String],
-    inputs: &[InputFile],
-    args: &[String],
-    form: OutputForm,
-) -> Vec<String> {
+/// Programs cut a path at a dot to name other files, so none but an extension has one.
+pub fn fill(template: &[String], inputs: &[InputFile], args: &[String]) -> Vec<String> {
     let output = format!("{ANCHOR}/{MADE}/{OUTPUT_STEM}");
     let checkpoint = format!("{ANCHOR}/{WORK}/{CHECKPOINT}");
-    let run = if form == OutputForm::Stdout { ".." } else { ANCHOR };
-    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{run}/{DATA}/{path}"));
+    let paths = inputs.iter().flat_map(|it| &it.path).map(|path| format!("{ANCHOR}/{DATA}/{path}"));
     let mut command = Vec::new();
     for word in template {
         match word.as_str() {

@@ -28,7 +28,6 @@ pub const OUT: &str = "../out";
 pub const WRITTEN: &str = "../out/output";
 /// The folders in `run`, besides `work`.
 const BESIDE_WORK: [&str; 4] = [INPUTS, DATA, MADE, OUT];
-const FURNISHED: u64 = BESIDE_WORK.len() as u64 + 1;
 
 pub struct Folder {
     root: PathBuf,
@@ -36,6 +35,7 @@ pub struct Folder {
     in_memory: bool,
     /// What its folders take there.
     bare_bytes: u64,
+    bare_files: u64,
     has_mounts: bool,
     /// Whether it has mounts, and no mode closes a file of its own to the warden.
     is_privileged: bool,
@@ -47,6 +47,7 @@ impl Folder {
             root: root.canonicalize()?,
             in_memory: false,
             bare_bytes: 0,
+            bare_files: 0,
             has_mounts: false,
             is_privileged: false,
         };
@@ -88,9 +89,10 @@ impl Folder {
         }
         let taken = [INPUTS, DATA].map(Path::new).map(|it| (it, namespaces::take_mounts(it)));
         if wanted {
-            namespaces::mount_memory(&self.run())?;
+            namespaces::mount_traced_memory(&self.run())?;
             furnish(&self.run())?;
             self.bare_bytes = namespaces::used_bytes(&self.run())?;
+            self.bare_files = namespaces::usage(&self.run())?.files;
         } else {
             namespaces::unmount(&self.run())?;
         }
@@ -117,7 +119,7 @@ impl Folder {
     /// but so many links of the warden's.
     pub fn lone_size(&self, file: &Path, links: u64) -> Option<u64> {
         let files = self.in_memory.then(|| namespaces::usage("..".as_ref()))?.ok()?.files;
-        let file = (files == FURNISHED + links + 1).then(|| file.symlink_metadata())?.ok()?;
+        let file = (files == self.bare_files + links + 1).then(|| file.symlink_metadata())?.ok()?;
         (file.is_file() && file.nlink() == 1).then_some(file.len())
     }
 

@@ -17,6 +17,7 @@ mod listener;
 mod log;
 mod lookups;
 mod memory;
+mod misses;
 mod namespaces;
 mod open;
 mod openings;
@@ -59,11 +60,13 @@ use self::folder::Folder;
 pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::Inputs;
+use self::joins::Witness;
 use self::keeper::Keeper;
 use self::lasting::Lasting;
 use self::lessons::Habits;
 pub use self::lessons::Lessons;
 use self::log::Log;
+use self::misses::Misses;
 use self::openings::Held;
 use self::outsiders::Outsiders;
 use self::places::Places;
@@ -165,6 +168,7 @@ struct Warden {
     read_only: ReadOnly,
     can_hold_calls: LazyCell<bool>,
     lasting: Lasting,
+    misses: Misses,
     /// These two are opened and closed while the node takes a verdict.
     next_streams: Option<Streams>,
     spent: Option<(Streams, Option<Processors>)>,
@@ -199,6 +203,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         read_only: ReadOnly::default(),
         can_hold_calls: LazyCell::new(openings::can_be_held),
         lasting: Lasting::default(),
+        misses: Misses::default(),
         next_streams: None,
         spent: None,
         counter: None,
@@ -559,9 +564,12 @@ impl Warden {
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let is_command = matches!(order.program, Program::Command { .. });
         is_command.then(|| anchor::open(order)).transpose()?;
-        if let Program::Command { words, .. } = &order.program {
-            lessons.habits.joins.prepare(program, words)?;
-        }
+        let witness = match &order.program {
+            Program::Command { words, .. } => {
+                Witness::call(&mut lessons.habits, program, words, &self.misses)?
+            }
+            Program::Synthetic(_) => Witness::default(),
+        };
         let choose = || Processors::choose(order.limits.processors, &order.machine);
         let mut processors = is_command.then(choose).and_then(Result::ok);
 
@@ -608,7 +616,7 @@ impl Warden {
         let filter = filter.transpose().map_err(io::Error::other)?;
         let started = match &order.program {
             Program::Command { words, .. } => {
-                let words = lessons.habits.joins.words(words);
+                let words = lessons.habits.joins.words(words, order.output);
                 sys::spawn(&launch, &anchor::path_of(program, order), &words, filter.as_deref())
             }
             Program::Synthetic(args) => {
@@ -624,7 +632,8 @@ impl Warden {
         let watch = Watch {
             warden: self,
             order,
-            habits: lessons.habits,
+            habits: &mut lessons.habits,
+            witness,
             leader,
             printed,
             stdout,

@@ -4,7 +4,7 @@
 //! up. So a child first tries each step that the warden will take.
 
 use std::ffi::CString;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
@@ -84,6 +84,24 @@ pub fn raise_loopback() -> bool {
 pub fn mount_memory(folder: &Path) -> io::Result<()> {
     let options = CString::new(format!("{OUT_OF_REACH},mode=755"))?;
     Ok(mount::mount("tmpfs", folder, "tmpfs", FLAGS, &*options)?)
+}
+
+/// The same, but through an overlay where the kernel allows one. Unlike tmpfs, that keeps
+/// [failed lookups](super::misses) in its cache. Its lower layer is empty.
+pub fn mount_traced_memory(folder: &Path) -> io::Result<()> {
+    mount_memory(folder)?;
+    let layer = |name| fs::create_dir(folder.join(name)).and_then(|()| fs::File::open(folder.join(name)));
+    let [lower, upper, work] = [layer("lower")?, layer("upper")?, layer("work")?];
+    // Their paths could hold a colon or a comma.
+    let [l, u, w] = [&lower, &upper, &work].map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+    let options = CString::new(format!(
+        "index=off,userxattr,volatile,lowerdir={l},upperdir={u},workdir={w}"
+    ))?;
+    let whole = folder.join("lower");
+    let overlay = mount::mount("overlay", &whole, "overlay", FLAGS, &*options);
+    let overlay = overlay.map_or(Ok(None), |()| take_mounts(&whole))?;
+    unmount(folder)?;
+    overlay.map_or_else(|| mount_memory(folder), |it| put_mounts(it, folder))
 }
 
 /// Also takes away whatever is mounted below it.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::lookups::MAX_LINKS;
 use super::openings::{read_memory, read_path, start_of, write_memory};
 use super::semaphores::is_semaphore;
-use super::sys;
+use super::{joins, sys};
 use crate::view;
 
 /// They lie beside the inputs, where what a run adds is counted and thrown away.
@@ -350,6 +350,8 @@ impl StandIns {
                 was_inside = true;
             } else if ["/proc/self", "/proc/thread-self"].iter().any(|it| at == Path::new(it)) {
                 at = process.to_owned();
+            } else if pending.is_empty() && at.ends_with(joins::link()) {
+                // To read it would pass for the task's following it.
             } else if let Some(target) = fs::read_link(&at).ok().filter(|_| links < MAX_LINKS) {
                 ends_in_link |= pending.is_empty() && at != start;
                 links += 1;

@@ -13,6 +13,7 @@ use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
 use super::family::{Census, Process};
+use super::joins::Witness;
 use super::keeper::{Keeper, STANDSTILL};
 use super::lessons::{Habits, Lessons};
 use super::listener::Listener;
@@ -62,7 +63,8 @@ const UNWATCHED: &str = "this user has no inotify instance or watch left, by whi
 pub(super) struct Watch<'a, 'o> {
     pub warden: &'a Warden,
     pub order: &'a Order,
-    pub habits: Habits,
+    pub habits: &'a mut Habits,
+    pub witness: Witness<'a>,
     pub leader: Pid,
     pub printed: &'a PipeReader,
     pub stdout: Option<Stdout<'a>>,
@@ -92,9 +94,12 @@ impl Watch<'_, '_> {
     pub fn until_over(mut self) -> Result<Try, Fault> {
         let ended = self.conclude();
         if matches!(ended, Ok(_) | Err(Fault::Task(_))) && !self.warden.may_be_shut_down.get() {
-            self.check_conduct()?;
+            self.check_conduct(true)?;
         }
-        ended
+        match ended? {
+            Try::Last(doubt) => Ok(Try::Last(doubt.or(self.witness.doubt()))),
+            another => Ok(another),
+        }
     }
 
     fn conclude(&mut self) -> Result<Try, Fault> {
@@ -309,6 +314,7 @@ impl Watch<'_, '_> {
         match check {
             Check::Machine => {
                 self.check_outsiders(family)?;
+                self.witness.look();
                 self.processors
                     .iter_mut()
                     .for_each(|it| it.spread(family, self.warden.counts.as_ref()));
@@ -333,18 +339,18 @@ impl Watch<'_, '_> {
         let family = family::descendants()?;
         self.check_machine(&family)?;
         self.check_undisturbed(&family)?;
-        self.check_conduct()?;
-        let doubt = self.doubt_so_far()?;
+        self.check_conduct(false)?;
+        let doubt = self.doubt_so_far()?.or(self.witness.doubt());
         let Some(progress) = &mut self.progress else { return Ok(()) };
         progress.doubt = doubt;
         let lessons =
-            Lessons { habits: self.habits, survey: self.places.survey.clone(), are_own: true };
+            Lessons { habits: *self.habits, survey: self.places.survey.clone(), are_own: true };
         Ok(progress.begin_copy(number, ran, lessons, &self.warden.inputs)?)
     }
 
     /// Whether the way in which the program was started has suited what it has done so far. Like
     /// [`Self::check_undisturbed`], it comes before each checkpoint and at the end.
-    fn check_conduct(&mut self) -> Result<(), Fault> {
+    fn check_conduct(&mut self, is_over: bool) -> Result<(), Fault> {
         if !self.order.limits.patrol {
             return Ok(());
         }
@@ -353,13 +359,13 @@ impl Watch<'_, '_> {
                 break;
             }
         }
-        let mut needed = self.habits;
-        let was_full = heaps::one_was_full(self.log, !needed.fills_heap);
-        refuse_if(was_full && needed.fills_heap, || heaps::FULL.into())?;
-        (needed.joins, needed.fills_heap) =
-            (needed.joins.after(self.log), needed.fills_heap || was_full);
-        if needed != self.habits {
-            return Err(Fault::Misled(needed));
+        let was_full = heaps::one_was_full(self.log, !self.habits.fills_heap);
+        refuse_if(was_full && self.habits.fills_heap, || heaps::FULL.into())?;
+        let joins = self.witness.judge(&mut self.habits.joins, is_over && !was_full);
+        if was_full || joins.is_some() {
+            let joins = joins.unwrap_or(self.habits.joins);
+            let fills_heap = self.habits.fills_heap || was_full;
+            return Err(Fault::Misled(Habits { joins, fills_heap }));
         }
         // Only a try on the disk has the room there watched.
         let is_unwatched = self.warden.folder.is_in_memory() && !self.order.checks_writes;
