@@ -27,6 +27,8 @@ const HEAP_PERCENT: u64 = 70;
 const OUT_OF_REACH_BYTES: u64 = 17 << 30;
 /// In the run's folder: the file that a runtime leaves if it meets its bound.
 pub const HEAP_SIGN: &str = "data/.heap";
+/// In the run's folder: what has Node.js leave that file for a worker too.
+pub const HEAP_HOOK: &str = "heap.cjs";
 /// A kind's own value follows the node's, and so overrules only the options that it has.
 pub const OPTIONS: [&str; 2] = ["JAVA_TOOL_OPTIONS", "NODE_OPTIONS"];
 /// What joblib takes for enough room in `/dev/shm`.
@@ -71,7 +73,7 @@ pub fn options(
     let java = format!(
         "-XX:ActiveProcessorCount={cores} -XX:MaxRAM={bytes} -XX:MaxDirectMemorySize={far}m"
     );
-    let node = format!("--report-on-fatalerror --report-filename={sign}");
+    let node = format!("--report-on-fatalerror --report-filename={sign} {}", hook_option());
     let options = match is_bounded {
         true => [
             // A program's own file replaces the node's, but its own command only follows.
@@ -84,4 +86,8 @@ pub fn options(
         false => [format!("{java} -Xmx{far}m"), format!("--max-old-space-size={far} {node}")],
     };
     OPTIONS.into_iter().zip(options)
+}
+
+pub fn hook_option() -> String {
+    format!("--require={ANCHOR}/{HEAP_HOOK}")
 }

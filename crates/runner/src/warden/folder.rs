@@ -14,7 +14,8 @@ use std::{env, iter};
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::thread::{CapabilitySet, capabilities};
 
-use super::{Fault, attributes, joins, namespaces};
+use super::{Fault, attributes, heaps, joins, namespaces};
+use crate::names::WORK;
 use crate::protocol::{DATA, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
@@ -136,7 +137,13 @@ impl Folder {
 
     fn reset(&self) -> io::Result<()> {
         attributes::reset(&self.root, ROOT_MODE)?;
+        if !self.has_mounts {
+            // Without the sandbox, a task can also remove or replace its folders.
+            furnish(&self.run())?;
+            env::set_current_dir(self.work())?;
+        }
         reset(&self.run())?;
+        heaps::provide_hook("..".as_ref())?;
         reset(&self.work())?;
         let dated = [INPUTS, DATA].map(Path::new);
         dated.into_iter().try_for_each(|it| attributes::reset_but_for_times(it, MODE))?;
@@ -159,17 +166,23 @@ impl Folder {
 pub fn furnish_slot(root: &Path) -> io::Result<()> {
     // It has inherited from the runner's folder, which tasks and operators can change.
     attributes::reset(root, ROOT_MODE)?;
-    make(&root.join("run"))?;
     furnish(&root.join("run"))
 }
 
+/// Makes what is missing.
 fn furnish(run: &Path) -> io::Result<()> {
-    let work = run.join("work");
-    make(&work)?;
-    BESIDE_WORK.into_iter().try_for_each(|it| make(&work.join(it)))
+    make(run)?;
+    reset(run)?;
+    let names = BESIDE_WORK.into_iter().chain([WORK]).flat_map(|it| Path::new(it).file_name());
+    names.map(|it| run.join(it)).try_for_each(|it| make(&it))?;
+    heaps::provide_hook(run)
 }
 
 fn make(folder: &Path) -> io::Result<()> {
+    if folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        return Ok(());
+    }
+    fs::remove_file(folder).or_else(ignore_missing)?;
     fs::create_dir(folder).and_then(|()| reset(folder))
 }
 

@@ -2,14 +2,21 @@
 //!
 //! That ends only one thread or step, and the task may go on without it.
 
-use std::path::Path;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use super::log::Log;
-use crate::sizing::HEAP_SIGN;
+use crate::names::ANCHOR;
+use crate::protocol::Order;
+use crate::sizing::{HEAP_HOOK, HEAP_SIGN, hook_option};
+use crate::view;
 
 pub const FULL: &str = "a step of Node.js ran out of heap; give the kind more `memory`, and leave it \
     the node's NODE_OPTIONS";
-/// Node.js leaves no sign for a worker, or if a script has taken its options away.
+/// Node.js leaves no sign if a script has taken its options away.
 const COMPLAINTS: [&str; 2] =
     ["ERR_WORKER_OUT_OF_MEMORY", "Allocation failed - JavaScript heap out of memory"];
 
@@ -20,4 +27,38 @@ pub fn one_was_full(log: &Log, is_bounded: bool) -> bool {
     }
     let log = log.to_string();
     COMPLAINTS.iter().any(|it| log.contains(it))
+}
+
+/// A monitor sees the error without handling it, so the program goes on as it would by hand.
+static HOOK: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "process.on('worker', it => it.on(require('events').errorMonitor, error => {{
+  if (error && error.code === 'ERR_WORKER_OUT_OF_MEMORY')
+    require('fs').writeFileSync('{ANCHOR}/{HEAP_SIGN}', '');
+}}));
+"
+    )
+});
+
+pub fn hook() -> PathBuf {
+    Path::new("..").join(HEAP_HOOK)
+}
+
+/// Writes the hook into a run's folder, or mends it.
+pub fn provide_hook(run: &Path) -> io::Result<()> {
+    let (path, mode) = (run.join(HEAP_HOOK), Permissions::from_mode(libc::S_IFREG | 0o644));
+    if path.metadata().is_ok_and(|it| it.len() == HOOK.len() as u64 && it.permissions() == mode) {
+        return Ok(());
+    }
+    _ = fs::set_permissions(&path, mode.clone());
+    fs::write(&path, &*HOOK).and_then(|()| fs::set_permissions(path, mode))
+}
+
+/// Node.js opens the hook by its real path, and would not start if a folder on that is closed to tasks.
+pub fn drop_hook_unless_open(order: &mut Order, run: &Path) {
+    if view::probe(&run.join(HEAP_HOOK)).is_err() {
+        let option = hook_option();
+        let all = order.environment.iter_mut().chain(&mut order.unbounded_options);
+        all.for_each(|it| *it = it.replace(&option, ""));
+    }
 }

@@ -388,6 +388,9 @@ impl Warden {
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
+        if order.limits.patrol {
+            heaps::drop_hook_unless_open(order, &self.folder.run());
+        }
         let (mut next, mut terms) = (Lessons::default(), Terms::default());
         next.survey.inquires = order.inquires;
         let ended = self

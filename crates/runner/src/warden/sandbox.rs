@@ -21,7 +21,7 @@ use super::lookups::Lookups;
 use super::settings::{self, Settings};
 use super::shared::SharedFolders;
 use super::ways::Ways;
-use super::{calls, folder};
+use super::{calls, folder, heaps};
 use crate::checkpoints::is_of_kernel;
 use crate::protocol::{Access, DATA, INPUTS, MADE, OWN_EXECUTABLE};
 use crate::view;
@@ -270,6 +270,8 @@ fn build_ruleset(
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
     granted.writable.push(Path::new(folder::OUT).canonicalize()?);
+    allow(&heaps::hook(), AccessFs::ReadFile.into())?;
+    granted.readable.push(heaps::hook().canonicalize()?);
     let Open { whole, listed } = readable(access, settings, lookups);
     for folder in &listed {
         allow(folder, AccessFs::ReadDir.into())?;
