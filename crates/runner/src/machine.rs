@@ -127,6 +127,22 @@ fn kills_in_group(root: &Path) -> Option<(PathBuf, u64)> {
     })
 }
 
+/// Whether a cgroup's freezer holds this process.
+pub fn is_frozen(root: &Path, process: u32) -> bool {
+    let lines = fs::read_to_string(root.join(format!("proc/{process}/cgroup"))).unwrap_or_default();
+    let says = |mount: &str, group: &str, file: &str, state: &str| {
+        let folder = root.join("sys/fs/cgroup").join(mount).join(group.trim_start_matches('/'));
+        fs::read_to_string(folder.join(file)).is_ok_and(|it| it.lines().any(|it| it == state))
+    };
+    lines.lines().filter_map(|it| it.split_once(':')?.1.split_once(':')).any(|it| match it {
+        ("", group) => {
+            ["", "unified"].iter().any(|it| says(it, group, "cgroup.events", "frozen 1"))
+        }
+        ("freezer", group) => says("freezer", group, "freezer.state", "FROZEN"),
+        _ => false,
+    })
+}
+
 /// The folders of this process's cgroup for a controller and of those above it, nearest first.
 fn own_groups(root: &Path, controller: &str) -> Vec<PathBuf> {
     let lines = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();

@@ -14,6 +14,7 @@ use std::{env, iter};
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::thread::{CapabilitySet, capabilities};
 
+use super::namespaces::Usage;
 use super::{Fault, attributes, heaps, joins, namespaces};
 use crate::names::WORK;
 use crate::protocol::{DATA, INPUTS, MADE};
@@ -34,9 +35,8 @@ pub struct Folder {
     root: PathBuf,
     /// Whether `run` is in memory.
     in_memory: bool,
-    /// What its folders take there.
-    bare_bytes: u64,
-    bare_files: u64,
+    /// What its folders and the inputs take there.
+    bare: Usage,
     has_mounts: bool,
     /// Whether it has mounts, and no mode closes a file of its own to the warden.
     is_privileged: bool,
@@ -47,8 +47,7 @@ impl Folder {
         let folder = Self {
             root: root.canonicalize()?,
             in_memory: false,
-            bare_bytes: 0,
-            bare_files: 0,
+            bare: Usage::default(),
             has_mounts: false,
             is_privileged: false,
         };
@@ -83,25 +82,28 @@ impl Folder {
         self.root.with_file_name(name)
     }
 
-    /// Moves `run` to memory or back to the disk. It must be empty but for the mounts of inputs, which go along.
+    /// Moves `run` to memory or back to the disk. It must be empty, and have no mounts in it.
     pub fn keep_in_memory(&mut self, wanted: bool) -> io::Result<()> {
         if wanted == self.in_memory {
             return Ok(());
         }
-        let taken = [INPUTS, DATA].map(Path::new).map(|it| (it, namespaces::take_mounts(it)));
         if wanted {
             namespaces::mount_traced_memory(&self.run())?;
             furnish(&self.run())?;
-            self.bare_bytes = namespaces::used_bytes(&self.run())?;
-            self.bare_files = namespaces::usage(&self.run())?.files;
         } else {
             namespaces::unmount(&self.run())?;
         }
         env::set_current_dir(self.work())?;
         self.in_memory = wanted;
-        taken.into_iter().try_for_each(|(folder, mounts)| {
-            mounts?.map_or(Ok(()), |it| namespaces::put_mounts(it, folder))
-        })
+        Ok(())
+    }
+
+    /// Call it before each try. What `run` holds by now is not the task's.
+    pub fn note_bare(&mut self) -> io::Result<()> {
+        if self.in_memory {
+            self.bare = namespaces::usage("..".as_ref())?;
+        }
+        Ok(())
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -110,17 +112,16 @@ impl Folder {
 
     pub fn bytes_in_memory(&self) -> io::Result<u64> {
         if self.in_memory {
-            Ok(namespaces::used_bytes(&self.run())?.saturating_sub(self.bare_bytes))
+            Ok(namespaces::used_bytes(&self.run())?.saturating_sub(self.bare.bytes()))
         } else {
             Ok(0)
         }
     }
 
-    /// The size of the file, if the count of inodes shows that the run's folder has gained nothing else
-    /// but so many links of the warden's.
-    pub fn lone_size(&self, file: &Path, links: u64) -> Option<u64> {
+    /// The size of the file, if the count of inodes shows that the run's folder has gained nothing else.
+    pub fn lone_size(&self, file: &Path) -> Option<u64> {
         let files = self.in_memory.then(|| namespaces::usage("..".as_ref()))?.ok()?.files;
-        let file = (files == self.bare_files + links + 1).then(|| file.symlink_metadata())?.ok()?;
+        let file = (files == self.bare.files + 1).then(|| file.symlink_metadata())?.ok()?;
         (file.is_file() && file.nlink() == 1).then_some(file.len())
     }
 

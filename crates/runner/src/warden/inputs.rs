@@ -3,7 +3,7 @@
 //! Each gets one time and mode. A disk lists a folder in an order of its own, so where the warden has
 //! mounts, the names lie in memory, which lists them in the order of their making. Large inputs stay
 //! on the disk, and each file is mounted on its name. If they have too many files for that, they are
-//! [shown sorted](super::sorting) as a whole, and the kernel then refuses to rename their folders.
+//! [shown sorted](super::sorting) as a whole. A program that such mounts [hinder](super::moves) gets plain files.
 //!
 //! They are the run's own copies, so it may write beside them, as readers do with an index or a lock.
 
@@ -41,8 +41,24 @@ const LARGE_DRAFT: &str = "../../large/draft";
 /// On the disk. It stands for the run's folder, if all the inputs lie there.
 const LARGE: &str = "../../large";
 
+/// A folder in memory has this size while it is empty, and grows with each entry.
+const EMPTY_BYTES: u64 = 40;
+
+/// Where the names of the inputs lie.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Home {
+    /// Beside the working folder, on the disk.
+    #[default]
+    Disk,
+    /// Beside it, in memory.
+    Run,
+    /// In memory of their own.
+    Apart,
+}
+
 #[derive(Default)]
 pub struct Inputs {
+    home: Home,
     /// While the folders are in memory: whether they list the newest entry first, as most kernels do.
     newest_first: Option<bool>,
     /// The files that have come from the disk or the shelf.
@@ -73,16 +89,23 @@ fn stamp(it: &fs::Metadata) -> Stamp {
 }
 
 impl Inputs {
-    /// Moves the folders, which are empty, to memory or back to the disk.
-    pub fn keep_in_memory(&mut self, wanted: bool) -> io::Result<()> {
-        let mut folders = FOLDERS.map(Path::new).into_iter();
-        if wanted && self.newest_first.is_none() {
-            folders.try_for_each(namespaces::mount_memory)?;
-            self.newest_first = Some(lists_newest_first(Path::new(INPUTS))?);
-        } else if !wanted && self.newest_first.take().is_some() {
-            folders.try_for_each(namespaces::unmount)?;
+    /// Moves the folders, which are empty.
+    pub fn move_to(&mut self, home: Home) -> io::Result<()> {
+        if home == self.home {
+            return Ok(());
         }
+        let folders =
+            |home| FOLDERS.map(Path::new).into_iter().filter(move |_| home == Home::Apart);
+        folders(mem::replace(&mut self.home, home)).try_for_each(namespaces::unmount)?;
+        folders(home).try_for_each(namespaces::mount_memory)?;
+        self.newest_first =
+            (home != Home::Disk).then(|| lists_newest_first(INPUTS.as_ref())).transpose()?;
         Ok(())
+    }
+
+    /// Whether they have other mounts than the working folder.
+    pub fn are_apart(&self) -> bool {
+        self.home == Home::Apart || !self.covered.is_empty()
     }
 
     pub fn lay_out(
@@ -93,8 +116,7 @@ impl Inputs {
     ) -> Result<(), Fault> {
         let is_named = inputs.iter().any(|it| it.path.is_some());
         let folder = Path::new(if is_named { DATA } else { INPUTS });
-        let own = inputs.iter().filter(|it| it.kept.is_none());
-        let own_bytes: u64 = own.map(|it| it.bytes().max(PAGE_BYTES)).sum();
+        let own_bytes = own_bytes(inputs);
         let (has_mounts, has_kept) =
             (self.newest_first.is_some(), inputs.iter().any(|it| it.kept.is_some()));
         self.has_large = has_mounts && own_bytes > MEMORY_INPUT_BYTES;
@@ -193,7 +215,7 @@ impl Inputs {
             fs::rename(from, to).or_else(|_| fs::copy(from, to).map(drop))
         })?;
         link_all(inputs, &on_disk(INPUTS.as_ref()), false)?;
-        self.keep_in_memory(false)?;
+        self.move_to(Home::Disk)?;
         for target in FOLDERS.map(Path::new) {
             let (whole, scratch) = (on_disk(target), on_disk(target).with_extension("changes"));
             for entry in WalkDir::new(&whole).contents_first(true) {
@@ -225,14 +247,16 @@ impl Inputs {
         })
     }
 
+    /// Beside the working folder, they count with that instead.
     pub fn added_bytes_in_memory(&self) -> io::Result<u64> {
         Ok(self.used_bytes()?.saturating_sub(self.bare_bytes))
     }
 
     fn used_bytes(&self) -> io::Result<u64> {
-        self.newest_first
-            .iter()
-            .flat_map(|_| FOLDERS.map(Path::new))
+        FOLDERS
+            .map(Path::new)
+            .into_iter()
+            .filter(|_| self.home == Home::Apart)
             .map(namespaces::used_bytes)
             .sum()
     }
@@ -276,7 +300,7 @@ impl Inputs {
         mem::take(&mut self.covered).into_iter().try_for_each(namespaces::unmount)?;
         if !mem::take(&mut self.borrowed).is_empty() {
             // That ends all of their mounts in one call.
-            self.keep_in_memory(false)?;
+            self.move_to(Home::Disk)?;
         }
         if mem::take(&mut self.has_large) {
             folder::remove(Path::new(LARGE))?;
@@ -289,7 +313,7 @@ impl Inputs {
     fn used_folders(&self) -> impl Iterator<Item = &'static Path> + use<> {
         let is_in_memory = self.newest_first.is_some();
         let is_empty =
-            move |it| is_in_memory && namespaces::usage(it).is_ok_and(|it| it.files == 0);
+            move |it: &Path| is_in_memory && it.metadata().is_ok_and(|it| it.len() == EMPTY_BYTES);
         FOLDERS.map(Path::new).into_iter().filter(move |&it| !is_empty(it))
     }
 
@@ -297,6 +321,15 @@ impl Inputs {
         let all = self.used_folders().flat_map(folder::entries).flatten();
         all.map(|(entry, metadata)| (entry.path(), stamp(&metadata)))
     }
+}
+
+fn own_bytes(inputs: &[InputFile]) -> u64 {
+    inputs.iter().filter(|it| it.kept.is_none()).map(|it| it.bytes().max(PAGE_BYTES)).sum()
+}
+
+/// Whether none would stay on the disk.
+pub fn are_small(inputs: &[InputFile]) -> bool {
+    own_bytes(inputs) <= MEMORY_INPUT_BYTES && inputs.iter().all(|it| it.kept.is_none())
 }
 
 /// Takes from the shelf what is no longer as it was sent. Gives the positions of all that must be sent again.

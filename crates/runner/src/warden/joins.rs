@@ -57,12 +57,15 @@ impl Joins {
         }
         // SQLite 3.40 refuses a path that climbs past the root, but only that outlasts a `cd`.
         let climbing = |path: &str| match path.strip_prefix(ANCHOR) {
-            Some(rest) if output == OutputForm::Stdout && rest.starts_with(&format!("/{DATA}/")) => {
+            Some(rest)
+                if output == OutputForm::Stdout && rest.starts_with(&format!("/{DATA}/")) =>
+            {
                 format!("..{rest}")
             }
             _ => format!("/..{path}"),
         };
-        let climb = |word: &String| given().fold(word.clone(), |all, it| all.replace(&it, &climbing(&it)));
+        let climb =
+            |word: &String| given().fold(word.clone(), |all, it| all.replace(&it, &climbing(&it)));
         words.iter().map(climb).collect()
     }
 }
@@ -176,9 +179,12 @@ impl<'a> Witness<'a> {
 /// `None` if this file system keeps no times of access.
 fn make_link() -> io::Result<Option<OwnedFd>> {
     let time = |tv_sec, tv_nsec| Timespec { tv_sec, tv_nsec };
-    let times = Timestamps { last_access: time(INPUT_TIME, 0), last_modification: time(0, UTIME_OMIT) };
+    let times =
+        Timestamps { last_access: time(INPUT_TIME, 0), last_modification: time(0, UTIME_OMIT) };
     let set_back = || {
-        [link(), ".".as_ref()].into_iter().try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))
+        [link(), ".".as_ref()]
+            .into_iter()
+            .try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))
     };
     fs::create_dir_all(link().with_file_name(""))?;
     symlink(ANCHOR, link())?;

@@ -21,10 +21,12 @@ const ASKINGS: usize = 3;
 /// Whether the file is there, if the cache knows.
 pub fn cached(path: &Path) -> Option<bool> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    (0..ASKINGS).find_map(|_| match openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED) {
-        Ok(_) => Some(true),
-        Err(Errno::NOENT) => Some(false),
-        Err(_) => None,
+    (0..ASKINGS).find_map(|_| {
+        match openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED) {
+            Ok(_) => Some(true),
+            Err(Errno::NOENT) => Some(false),
+            Err(_) => None,
+        }
     })
 }
 

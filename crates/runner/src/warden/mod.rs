@@ -6,6 +6,7 @@ mod bundles;
 mod calls;
 mod family;
 mod folder;
+mod guards;
 mod heaps;
 mod inherited;
 mod inputs;
@@ -18,6 +19,7 @@ mod log;
 mod lookups;
 mod memory;
 mod misses;
+mod moves;
 mod namespaces;
 mod open;
 mod openings;
@@ -59,7 +61,7 @@ use self::bundles::Bundles;
 use self::folder::Folder;
 pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
-use self::inputs::Inputs;
+use self::inputs::{Home, Inputs};
 use self::joins::Witness;
 use self::keeper::Keeper;
 use self::lasting::Lasting;
@@ -69,7 +71,7 @@ use self::log::Log;
 use self::misses::Misses;
 use self::openings::Held;
 use self::outsiders::Outsiders;
-use self::places::Places;
+use self::places::{Places, Survey};
 use self::processors::Processors;
 pub use self::program::find as find_program;
 use self::progress::Progress;
@@ -107,7 +109,7 @@ enum Fault {
     Host(io::Error),
     /// The disk cannot hold an output of this size.
     NoRoom(u64),
-    /// Its files are more than it may keep in memory, or it writes to an input on the disk.
+    /// Its files are more than it may keep in memory, or it needs its inputs on the disk beside them.
     Outgrown,
     /// Only a try whose openings are noted can tell whether that matters.
     SettingReplaced,
@@ -294,13 +296,15 @@ impl Warden {
     }
 
     /// Leaves nothing of the last try, whose inputs it may have changed in ways that no time shows.
-    fn start_afresh(&mut self, order: &mut Order, in_memory: bool) -> Result<(), Fault> {
+    fn start_afresh(
+        &mut self,
+        order: &mut Order,
+        in_memory: bool,
+        survey: &Survey,
+    ) -> Result<(), Fault> {
         self.inputs.give_back();
         self.clear()?;
-        self.folder.keep_in_memory(in_memory)?;
-        let is_command = matches!(order.program, Program::Command { .. });
-        self.inputs
-            .keep_in_memory(is_command && order.access.is_some() && self.folder.has_mounts())?;
+        self.arrange(order, in_memory, survey.moves_inputs)?;
         let again = protocol::encode(&Verdict::Again(inputs::wanted_again(&mut order.inputs)?))?;
         let mut exchange = || {
             self.node.write_all(&again)?;
@@ -308,6 +312,22 @@ impl Warden {
             self.receive_inputs(order)
         };
         exchange().map_err(|_| Fault::Dismissed)?
+    }
+
+    /// Puts the run's folder and those of its inputs in memory or on the disk.
+    fn arrange(&mut self, order: &Order, in_memory: bool, moves_inputs: bool) -> io::Result<()> {
+        let is_command = matches!(order.program, Program::Command { .. });
+        let has_mounts = is_command && order.access.is_some() && self.folder.has_mounts();
+        let in_memory = in_memory && has_mounts && !moves_inputs;
+        if in_memory != self.folder.is_in_memory() {
+            self.inputs.move_to(Home::Disk)?;
+            self.folder.keep_in_memory(in_memory)?;
+        }
+        self.inputs.move_to(match in_memory {
+            true if inputs::are_small(&order.inputs) => Home::Run,
+            _ if has_mounts && !moves_inputs => Home::Apart,
+            _ => Home::Disk,
+        })
     }
 
     fn clear(&mut self) -> io::Result<()> {
@@ -374,8 +394,7 @@ impl Warden {
         if !access.device.is_empty() {
             self.read_only.but_for_processes()?;
         }
-        self.inputs.keep_in_memory(is_command)?;
-        self.folder.keep_in_memory(is_command && order.starts_in_memory)?;
+        self.arrange(order, order.starts_in_memory, false)?;
         if is_command {
             self.shared.provide(order)?;
             self.size.show(&order.limits, self.folder.root())?;
@@ -436,7 +455,7 @@ impl Warden {
         if is_idle || self.may_be_shut_down.get() || order.checkpoint.is_some() {
             return Ok(());
         }
-        self.start_afresh(order, self.folder.is_in_memory())?;
+        self.start_afresh(order, self.folder.is_in_memory(), &next.survey)?;
         next.survey.begin_inquiry();
         order.limits.time = order.limits.time.min(INQUIRY_TIME);
         let tried = self.supervise(order, program, next, *terms, &mut Log::new(0));
@@ -517,7 +536,7 @@ impl Warden {
                 Err(Fault::Outgrown) => stays_in_memory = false,
                 Err(fault) => return Err(fault),
             }
-            self.start_afresh(order, stays_in_memory)?;
+            self.start_afresh(order, stays_in_memory, &next.survey)?;
             *log = Log::new(order.limits.log_bytes);
         }
     }
@@ -530,6 +549,9 @@ impl Warden {
         terms: Terms,
         log: &mut Log,
     ) -> Result<Try, Fault> {
+        let is_command = matches!(order.program, Program::Command { .. });
+        is_command.then(|| anchor::open(order)).transpose()?;
+        self.folder.note_bare()?;
         let resume = |locker| {
             Progress::resume(
                 locker,
@@ -565,8 +587,6 @@ impl Warden {
         let create = || Stdout::create(events, terms);
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
-        let is_command = matches!(order.program, Program::Command { .. });
-        is_command.then(|| anchor::open(order)).transpose()?;
         let witness = match &order.program {
             Program::Command { words, .. } => {
                 Witness::call(&mut lessons.habits, program, words, &self.misses)?
@@ -594,8 +614,14 @@ impl Warden {
                 counter = Some(*self.counter.get_or_insert_with(|| Counter::find(root)));
             }
         }
-        let mut places =
-            Places::of(order, root, counter, &self.shared, granted, &mut lessons.survey)?;
+        let mut places = Places::of(
+            order,
+            (&self.folder, &self.inputs),
+            counter,
+            &self.shared,
+            granted,
+            &mut lessons.survey,
+        )?;
         let reopenings = stdout.as_ref().is_some_and(Stdout::is_shared);
         let held = Some(Held { reopenings, ..places.held() });
         let held = held.filter(|it| *it != Held::default() && *self.can_hold_calls);

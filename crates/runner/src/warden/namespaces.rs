@@ -90,7 +90,8 @@ pub fn mount_memory(folder: &Path) -> io::Result<()> {
 /// [failed lookups](super::misses) in its cache. Its lower layer is empty.
 pub fn mount_traced_memory(folder: &Path) -> io::Result<()> {
     mount_memory(folder)?;
-    let layer = |name| fs::create_dir(folder.join(name)).and_then(|()| fs::File::open(folder.join(name)));
+    let layer =
+        |name| fs::create_dir(folder.join(name)).and_then(|()| fs::File::open(folder.join(name)));
     let [lower, upper, work] = [layer("lower")?, layer("upper")?, layer("work")?];
     // Their paths could hold a colon or a comma.
     let [l, u, w] = [&lower, &upper, &work].map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
@@ -110,7 +111,7 @@ pub fn unmount(folder: &Path) -> io::Result<()> {
 }
 
 /// Unmounts what is mounted on the folder and below it, if anything is, and gives it for [`put_mounts`].
-pub fn take_mounts(folder: &Path) -> io::Result<Option<OwnedFd>> {
+fn take_mounts(folder: &Path) -> io::Result<Option<OwnedFd>> {
     if folder.metadata()?.dev() == folder.join("..").metadata()?.dev() {
         return Ok(None);
     }
@@ -119,18 +120,25 @@ pub fn take_mounts(folder: &Path) -> io::Result<Option<OwnedFd>> {
     unmount(folder).map(|()| Some(mounts))
 }
 
-pub fn put_mounts(mounts: OwnedFd, folder: &Path) -> io::Result<()> {
+fn put_mounts(mounts: OwnedFd, folder: &Path) -> io::Result<()> {
     Ok(mount::move_mount(mounts, "", CWD, folder, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 
 /// What the files take in a folder from [`mount_memory`], whether they have names or not.
 pub fn used_bytes(folder: &Path) -> io::Result<u64> {
-    usage(folder).map(|it| it.content_bytes + it.files * INODE_BYTES)
+    usage(folder).map(|it| it.bytes())
 }
 
+#[derive(Default)]
 pub struct Usage {
     pub files: u64,
     content_bytes: u64,
+}
+
+impl Usage {
+    pub fn bytes(&self) -> u64 {
+        self.content_bytes + self.files * INODE_BYTES
+    }
 }
 
 pub fn usage(folder: &Path) -> io::Result<Usage> {

@@ -25,7 +25,7 @@ use super::lookups::MAX_LINKS;
 use super::places::Places;
 use super::refusals::as_seen_by;
 use super::stdout::Stdout;
-use super::{Fault, calls, semaphores, stand_ins, sys};
+use super::{Fault, calls, guards, moves, semaphores, stand_ins, sys};
 
 /// A call, and which of its arguments are the folder at which the path starts, the path, and the flags.
 type Call = (i64, Option<u8>, u8, Option<u8>);
@@ -72,6 +72,14 @@ pub struct Held {
     pub inquiry: bool,
     /// All that take a path, which the warden serves if it leads into a closed folder.
     pub paths: bool,
+    /// Those that link, rename or remove, in case that is an input.
+    pub moves: bool,
+    /// Those that set a file's mode, times or attributes.
+    pub changes: bool,
+    /// Those that set how another process is scheduled.
+    pub scheduling: bool,
+    /// All openings for writing, in case they lead into `/proc`.
+    pub writes_to_processes: bool,
 }
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -90,13 +98,22 @@ pub fn filter(held: Held) -> Result<BpfProgram, Failure> {
 
 /// For a node without a listener. It kills at those calls, and at a fork, since a child's end can be hidden.
 pub fn tripwire(held: Held) -> Result<BpfProgram, Failure> {
-    let mut rules = rules(Held { paths: false, openings: held.openings || held.paths, ..held })?;
+    let unguarded = Held {
+        moves: false,
+        changes: false,
+        scheduling: false,
+        writes_to_processes: false,
+        ..held
+    };
+    let mut rules =
+        rules(Held { paths: false, openings: held.openings || held.paths, ..unguarded })?;
     let changes = stand_ins::calls(true).filter(|_| held.paths);
     rules.extend(changes.chain(FORKS.iter().copied()).map(|call| (call, Vec::new())));
     compile(rules, libc::SECCOMP_RET_KILL_PROCESS, libc::SECCOMP_RET_KILL_PROCESS)
 }
 
 fn rules(held: Held) -> Result<Rules, Failure> {
+    let held = Held { openings: held.openings || held.writes_to_processes, ..held };
     let mask = if held.openings { O_ACCMODE } else { O_ACCMODE | O_EXCL };
     let has_flags = |at, &(mask, value): &(i32, i32)| {
         let test = SeccompCmpOp::MaskedEq(mask as u64);
@@ -125,6 +142,14 @@ fn rules(held: Held) -> Result<Rules, Failure> {
     for (call, at) in SENDING.into_iter().filter(|_| held.stops) {
         let stops = [libc::SIGSTOP, libc::SIGTSTP].map(|it| has_flags(at, &(-1, it)));
         rules.insert(call, stops.into_iter().collect::<Result<_, _>>()?);
+    }
+    let always = moves::calls().filter(|_| held.moves);
+    let always = always.chain(guards::calls_on_files().filter(|_| held.changes));
+    let always =
+        always.chain(guards::ON_PRIORITIES.iter().filter(|_| held.scheduling).map(|it| it.0));
+    rules.extend(always.map(|call| (call, Vec::new())));
+    for call in guards::ON_THREADS.into_iter().filter(|_| held.scheduling) {
+        rules.insert(call, vec![calls::all_of([(0, SeccompCmpOp::Ne, 0)])?]);
     }
     for call in stand_ins::calls(false).filter(|_| held.paths) {
         rules.insert(call, vec![calls::all_of([(5, SeccompCmpOp::Ne, sys::UNHELD)])?]);
@@ -176,6 +201,9 @@ pub fn answer(
     if stand_ins::is_narrow(&call) {
         return Ok(sys::continue_call(listener, call.id)?);
     }
+    if let Some(refusal) = places.judge_call(&call.data, &process)? {
+        return Ok(sys::end_call(listener, call.id, Some(refusal))?);
+    }
     if SENDING.iter().any(|it| it.0 == number) {
         // A descriptor can stand for any.
         let has_id = number != libc::SYS_pidfd_send_signal;
@@ -207,6 +235,12 @@ pub fn answer(
     let path = path.flatten().map(|it| start_of(&process, folder.map(argument)).join(it));
     if let Some(path) = path.as_ref().filter(|_| places.held().inquiry) {
         places.note_opening(&follow(&process, as_seen_by(&process, path)), flags);
+    }
+    let to_judge = path.as_ref().filter(|_| writes && places.held().writes_to_processes);
+    if let Some(refusal) =
+        to_judge.and_then(|it| guards::judge_write(&follow(&process, as_seen_by(&process, it))))
+    {
+        return Ok(sys::end_call(listener, call.id, Some(refusal))?);
     }
     let Some(path) = path.filter(|_| writes).map(|path| follow(&process, path)) else {
         return Ok(sys::continue_call(listener, call.id)?);
@@ -256,7 +290,7 @@ pub fn read_path(process: &Path, call: i64, mut address: u64) -> Option<PathBuf>
 }
 
 /// A path by which the warden reaches what the process would.
-fn follow(process: &Path, mut path: PathBuf) -> PathBuf {
+pub fn follow(process: &Path, mut path: PathBuf) -> PathBuf {
     let ours: Vec<_> = OWN_DESCRIPTORS.iter().flat_map(fs::canonicalize).collect();
     for _ in 0..MAX_LINKS {
         let folder = path.parent().and_then(|it| it.canonicalize().ok());

@@ -9,11 +9,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
-use rustix::process::Pid;
+use rustix::process::{Pid, getpid};
 use serde::{Deserialize, Serialize};
 
-use super::Fault;
 use super::family::Process;
+use super::folder::Folder;
+use super::inputs::Inputs;
 use super::openings::Held;
 use super::outsiders::PAUSED;
 use super::refusals::Refusals;
@@ -23,6 +24,7 @@ use super::semaphores::is_semaphore;
 use super::settings::Opened;
 use super::shared::{SharedFolders, needed_by};
 use super::stand_ins::{self, Need, StandIns};
+use super::{Fault, guards, moves};
 use crate::protocol::Order;
 
 /// Room for the semaphores that a run is making at any moment.
@@ -37,6 +39,8 @@ pub struct Survey {
     is_over: bool,
     need: Need,
     has_stopped_step: bool,
+    /// It links, renames or removes an input, which therefore must lie plainly beside its working folder.
+    pub moves_inputs: bool,
     /// Noted only once a setting has changed under the task, since it takes holding up every opening.
     pub opened: Option<Opened>,
     /// Whether every opening is to be held up, so that `refusals` has all.
@@ -67,6 +71,8 @@ pub struct Places<'a> {
     /// `None` if the sandbox is off.
     granted: Option<&'a Granted>,
     pub stand_ins: StandIns,
+    /// The real path of the run's folder.
+    run: PathBuf,
     /// By the device of each file system, with the most that the run may keep there.
     rooms: BTreeMap<u64, (Room, u64)>,
     /// Whether the run can write anywhere.
@@ -81,13 +87,13 @@ impl<'a> Places<'a> {
     /// Call it before the task starts. A counter says that its files are on the slot's disk.
     pub fn of(
         order: &Order,
-        slot: &Path,
+        (folder, inputs): (&Folder, &Inputs),
         counter: Option<Counter>,
         shared: &SharedFolders,
         granted: Option<&'a Granted>,
         survey: &'a mut Survey,
     ) -> io::Result<Self> {
-        let (mut rooms, mut held) = (BTreeMap::new(), Held::default());
+        let (mut rooms, mut held, slot) = (BTreeMap::new(), Held::default(), folder.root());
         let is_unconfined = !order.checks_writes && order.access.is_none();
         let is_confined = !order.checks_writes && order.access.is_some();
         if let Some(counter) = counter {
@@ -103,6 +109,13 @@ impl<'a> Places<'a> {
         held.openings = is_unconfined && !survey.is_over;
         held.reservations |= is_unconfined;
         held.stops = survey.has_stopped_step;
+        held.moves = inputs.are_apart()
+            && !order.inputs.is_empty()
+            && (!survey.is_over || survey.moves_inputs);
+        if let Some(access) = order.access.as_ref().filter(|_| order.limits.patrol) {
+            (held.changes, held.scheduling) = (!folder.has_mounts(), !getpid().is_init());
+            held.writes_to_processes = held.scheduling && !access.device.is_empty();
+        }
         let inquires = survey.inquires && granted.is_some();
         held.inquiry = (inquires || survey.opened.is_some()) && !survey.is_over;
         held.connections = held.inquiry && inquires
@@ -114,6 +127,7 @@ impl<'a> Places<'a> {
             survey,
             granted,
             stand_ins,
+            run: folder.run(),
             rooms,
             is_unconfined,
             held,
@@ -156,7 +170,8 @@ impl<'a> Places<'a> {
         if self.survey.need == Need::Folder || self.held.semaphores {
             return Err(Fault::Disturbed(stand_ins::LACK.into()));
         }
-        let can_hold_fewer = self.held.paths || self.held.openings || self.held.inquiry;
+        let can_hold_fewer =
+            self.held.paths || self.held.openings || self.held.inquiry || self.held.moves;
         self.survey.was_interrupted |= can_hold_fewer;
         Ok(())
     }
@@ -170,6 +185,24 @@ impl<'a> Places<'a> {
         } else {
             Err(Fault::Disturbed(PAUSED.into()))
         }
+    }
+
+    /// The error for a call that must not be made.
+    pub fn judge_call(
+        &mut self,
+        call: &libc::seccomp_data,
+        process: &Path,
+    ) -> Result<Option<Errno>, Fault> {
+        if self.held.moves && moves::is_hindered(call, process, &self.run) {
+            self.survey.moves_inputs = true;
+            return Err(Fault::Outgrown);
+        }
+        let of_files = self.held.changes.then(|| guards::judge_change(call, process, &self.run));
+        Ok(of_files.flatten().or(self
+            .held
+            .scheduling
+            .then(|| guards::judge_scheduling(call))
+            .flatten()))
     }
 
     pub fn note_opening(&mut self, path: &Path, flags: i32) {

@@ -32,10 +32,10 @@ const JAVA_STATISTICS: &[u8] = b"hsperfdata_";
 const PORCH_MODE: u32 = 0o1755;
 
 /// Which arguments are the folder at which a path starts, and the path.
-type Named = (Option<u8>, u8);
+pub type Named = (Option<u8>, u8);
 const FIRST: &[Named] = &[(None, 0)];
-const AT: &[Named] = &[(Some(0), 1)];
-const TWO_AT: &[Named] = &[(Some(0), 1), (Some(2), 3)];
+pub const AT: &[Named] = &[(Some(0), 1)];
+pub const TWO_AT: &[Named] = &[(Some(0), 1), (Some(2), 3)];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
@@ -58,7 +58,7 @@ enum Way {
 }
 
 const STATUS: usize = size_of::<libc::stat>();
-const FCHMODAT2: i64 = 452;
+pub const FCHMODAT2: i64 = 452;
 
 const CALLS: &[(i64, &[Named], Way)] = &[
     (libc::SYS_openat, AT, Way::Open(Some(2), 3)),

@@ -528,8 +528,7 @@ impl Watch<'_, '_> {
         let most = self.order.limits.output_bytes;
         let added =
             self.order.limits.patrol.then(|| self.warden.inputs.additions()).into_iter().flatten();
-        let links = u64::from(self.order.bundle.is_some());
-        let lone = self.warden.folder.lone_size(&output::path(self.order), links);
+        let lone = self.warden.folder.lone_size(&output::path(self.order));
         let known = unnamed.map(|file| file.len()).chain(printed.or(lone)).chain(added);
         let listed = lone.is_none().then(folder::sizes_of_made).into_iter().flatten();
         let is_exceeded = folder::exceeds(most, known.map(Some).chain(listed))?;

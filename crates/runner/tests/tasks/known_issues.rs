@@ -3,14 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use corvid_protocol::fleet::{Device, Kind, Limits};
-use rustix::process::{Signal, kill_process};
-
-use crate::descendants::{pid, run_and_kill_warden_and_keeper};
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_killed_step, with_unfound_step};
 use crate::refusals::{NO_NAMESPACES, refuse_listeners};
-use crate::rig::{Rig, is_given_up, is_named, kind, plain, play, processes_under, text, until};
+use crate::rig::{Rig, is_given_up, kind, plain, play, text};
 use crate::watching::with_restored_limit;
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
@@ -43,19 +39,6 @@ pub async fn killed_twice() {
     for _ in ["the first run", "the one that confirms it"] {
         assert_eq!(plain(with_killed_step().await), b"last\n", "this is no longer a known issue");
     }
-}
-
-pub async fn without_the_sandbox_descendants_survive_warden_and_keeper_together() {
-    let rig = Rig::with(|_, settings| settings.sandbox = false);
-    run_and_kill_warden_and_keeper(&rig).await;
-    // The first process dies with its parent.
-    let left = || processes_under(rig.root.path());
-    until("only the brood is left", || left().len() <= 3).await;
-    let sleepers = Vec::from_iter(left().into_iter().filter(|it| is_named(it, "sleep")));
-    for sleeper in &sleepers {
-        kill_process(pid(sleeper), Signal::KILL).unwrap();
-    }
-    assert_eq!(sleepers.len(), 3, "this is no longer a known issue");
 }
 
 pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {
@@ -91,42 +74,7 @@ pub async fn a_program_that_joins_and_lists_gets_a_path_with_dots() {
     assert_eq!(stem, "/\n", "this is no longer a known issue");
 }
 
-pub async fn a_joined_path_fails_unseen_if_nothing_tells_of_it() {
-    let script = "exec 2> /dev/null; here=$PWD; echo 1 > $0; echo 2 >> $here/$0; :";
-    assert_eq!(text(Rig::new().sh(script).await), "1\n", "this is no longer a known issue");
-}
-
-pub async fn a_program_that_joins_is_refused_the_name_proc_unseen() {
-    let outcome = Rig::new().sh("mkdir proc; echo $? > $PWD/$0").await;
-    assert_eq!(text(outcome), "1\n", "this is no longer a known issue");
-}
-
-pub async fn unlike_java_and_node_a_worker_whose_error_is_hidden_is_cut_by_its_heap() {
-    let rows = "const held = []; while (held.length < 80) held.push(new Array(1e6).fill(0.5)); console.log(80)";
-    let script = format!(
-        "node -e 'new worker_threads.Worker(`{rows}`, {{ eval: true }})' 2> /dev/null | cat"
-    );
-    let limits = Limits { memory_bytes: Some(800_000_000), ..Limits::default() };
-    let outcome = Rig::new().run(&Kind { limits, ..kind(&["sh", "-c", &script]) }, &[]).await;
-    assert_eq!(text(outcome), "", "this is no longer a known issue");
-}
-
 pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
     let real_path = async || text(Rig::new().sh("pwd -P > $0").await);
     assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");
-}
-
-pub async fn without_namespaces_a_task_with_a_device_writes_to_another_process_in_proc() {
-    play("device-and-proc", NO_NAMESPACES);
-}
-
-/// The other process is the test's own.
-pub async fn device_and_proc() {
-    let device = Device { name: "gpu".into(), paths: vec!["/dev/zero".into()], tasks: 1 };
-    let rig = Rig::with(|_, settings| settings.devices = vec![device]);
-    let script = format!("true >> /proc/{}/oom_score_adj; echo $?", std::process::id());
-    let plain = kind(&["sh", "-c", &script]);
-    let on_device = Kind { device: Some("gpu".into()), ..plain.clone() };
-    assert_ne!(text(rig.run(&plain, &[]).await), "0\n");
-    assert_eq!(text(rig.run(&on_device, &[]).await), "0\n", "this is no longer a known issue");
 }

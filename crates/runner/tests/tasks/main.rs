@@ -7,6 +7,8 @@ mod descendants;
 mod disks;
 mod doubts;
 mod grants;
+mod guards;
+mod habits;
 mod job;
 mod known_issues;
 mod limits;
@@ -78,7 +80,10 @@ fn intercept() -> Option<ExitCode> {
             "closed-subfolder" => refusals::closed_subfolder(&rig).await,
             "semaphores" => refusals::semaphores(&rig).await,
             "unserved" => refusals::unserved(&rig).await,
-            "device-and-proc" => known_issues::device_and_proc().await,
+            "device-and-proc" => guards::device_and_proc().await,
+            "foreign-modes" => guards::foreign_modes(&rig).await,
+            "foreign-priority" => guards::foreign_priority(&rig).await,
+            "naming" => habits::naming(rig).await,
             "left-in-tmp" => known_issues::left_in_tmp(&rig).await,
             "own-stop" => watching::own_stop(&rig, &folder).await,
             "paused-unseen" => known_issues::paused_unseen().await,
@@ -163,6 +168,7 @@ fn main() -> ExitCode {
             none_survives_the_node,
             none_survives_the_warden,
             none_survives_warden_and_keeper_together,
+            none_survives_the_next_start_of_a_node_that_was_killed_with_both,
             two_tasks_can_name_a_socket_alike,
         ],
         disks: [
@@ -195,6 +201,8 @@ fn main() -> ExitCode {
         ],
         pauses: [
             a_run_ends_though_its_warden_is_stopped_and_never_continued,
+            a_run_ends_though_a_debugger_holds_its_warden,
+            a_run_ends_though_a_freezer_holds_its_warden,
             a_standstill_takes_nothing_from_the_time_limit,
             a_leap_of_the_clock_within_a_check_gives_no_result,
             a_run_that_somebody_else_pauses_does_not_count,
@@ -217,19 +225,27 @@ fn main() -> ExitCode {
             neither_a_pattern_nor_a_stream_is_taken_for_a_closed_path,
             a_run_gives_no_result_if_a_granted_path_was_away_for_a_moment,
         ],
+        guards: [
+            a_task_sets_the_modes_and_times_of_its_own_files_only,
+            a_task_schedules_its_own_processes_only,
+            a_task_with_a_device_writes_only_to_its_own_processes_in_proc,
+        ],
+        habits: [
+            paths_can_be_cut_and_joined_as_by_hand,
+            paths_can_be_cut_and_joined_without_namespaces,
+            paths_can_be_cut_and_joined_on_a_disk_that_forgets_failed_lookups,
+            java_and_node_can_join_their_paths,
+            small_inputs_can_be_linked_moved_and_edited,
+            large_inputs_can_be_linked_moved_and_edited,
+        ],
         known_issues: [
-            without_namespaces_a_task_with_a_device_writes_to_another_process_in_proc,
             without_namespaces_or_a_listener_a_program_finds_a_file_in_tmp_that_it_cannot_read,
             a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen,
             a_program_that_joins_and_lists_gets_a_path_with_dots,
-            a_joined_path_fails_unseen_if_nothing_tells_of_it,
-            a_program_that_joins_is_refused_the_name_proc_unseen,
-            unlike_java_and_node_a_worker_whose_error_is_hidden_is_cut_by_its_heap,
             the_real_path_of_the_working_folder_differs_between_nodes,
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
             without_a_sentry_a_step_that_no_check_finds_is_paused_unseen,
             without_a_sentry_two_runs_agree_in_which_the_same_step_is_killed,
-            without_the_sandbox_descendants_survive_warden_and_keeper_together,
             on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk,
         ],
         limits: [
@@ -306,6 +322,7 @@ fn main() -> ExitCode {
             small_inputs_are_made_once_and_listed_in_order,
             a_tiny_run_makes_no_call_that_the_last_has_answered,
             a_run_needs_no_filter_of_its_own_where_connections_are_judged,
+            a_task_without_the_sandbox_may_remove_its_folders,
             kinds_that_take_turns_keep_their_sandboxes,
             nothing_that_a_task_sets_on_its_folders_reaches_the_next,
         ],
@@ -355,7 +372,7 @@ fn main() -> ExitCode {
             java_and_node_are_never_cut_by_the_bounds_of_their_heaps,
             java_and_node_tell_of_a_full_heap_though_they_have_an_error_file,
             java_and_node_may_fill_a_heap_whose_bound_is_their_own,
-            a_folder_of_many_inputs_can_be_renamed_while_their_names_fit_in_memory,
+            a_folder_of_many_inputs_can_be_renamed,
             paths_outlast_the_first_thread,
             a_bundle_is_a_plain_folder_whose_numbers_fit_32_bits,
         ],

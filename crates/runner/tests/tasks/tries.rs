@@ -96,7 +96,7 @@ pub async fn many_small_inputs_lie_on_the_disk_and_list_sorted() {
 }
 
 /// What each does before its first step, and in every step, which adds to `state`. `$0` is the output.
-const STEPPING: [(&str, &str); 6] = [
+const STEPPING: [(&str, &str); 8] = [
     (":", "cat $2"),
     (
         "mkdir a b; python3 -c 'from pathlib import Path
@@ -106,6 +106,8 @@ print(*sorted(it.name for it in Path.cwd().iterdir() if it.name[0] != \"c\"))'",
     (":", "python3 -c 'from pathlib import Path; print(len(list(Path.cwd().glob(\"*.tmp\"))))'"),
     ("here=$PWD; cat $here/$2 || :", "echo $step"),
     (":", "[ $step != 2 ] || { : $PWD/$2; ls | grep -c proc; } || :"),
+    (":", "[ $step != 1 ] || cat ./$2 2> /dev/null || :"),
+    (":", "ln $2 link$step; rm $2; mv link$step $2; cat $2"),
     (":", "echo more >> $2; tail -n 1 $2"),
 ];
 
@@ -235,7 +237,10 @@ pub async fn java_and_node_are_never_cut_by_the_bounds_of_their_heaps() {
     let worker = format!("node -e 'new worker_threads.Worker(`{rows}`, {{ eval: true }})' | cat");
     let limits = Limits { memory_bytes: Some(800_000_000), ..Limits::default() };
     let rig = Rig::new();
-    for (script, expected) in [(java, "600000000\n"), (&node, "80\n"), (&worker, "80\n")] {
+    let hidden = worker.replace("| cat", "2> /dev/null | cat");
+    let caught = worker.replace("})'", "}).on(`error`, () => 0)'");
+    let nodes = [&*node, &worker, &hidden, &caught].map(|it| (it, "80\n"));
+    for (script, expected) in nodes.into_iter().chain([(java, "600000000\n")]) {
         for own in [None, Some(("NODE_OPTIONS", "--no-warnings"))] {
             let mut program = Kind { limits, ..bash(script) };
             program.environment.extend(own.map(|(key, value)| (key.into(), value.into())));
@@ -270,7 +275,7 @@ pub async fn java_and_node_may_fill_a_heap_whose_bound_is_their_own() {
     fails(run(&format!("NODE_OPTIONS= {own}")).await, "ran out of heap");
 }
 
-pub async fn a_folder_of_many_inputs_can_be_renamed_while_their_names_fit_in_memory() {
+pub async fn a_folder_of_many_inputs_can_be_renamed() {
     let make = "mkdir -p $0/d; cd $0/d; head -c 20000000 /dev/zero | split -b 4000 -a 3";
     let archive = bytes(Rig::new().sh(make).await);
     let inputs = [("tiles", &archive[..])];
@@ -281,8 +286,7 @@ pub async fn a_folder_of_many_inputs_can_be_renamed_while_their_names_fit_in_mem
     let renames = sh("cd $1; perl -e 'rename d, e'; ls > $0");
     assert_eq!(text(rig.run_job(&job, &renames, &inputs).await), "e\n");
     job.share.memory_bytes = Some(200_000_000);
-    let seen = text(rig.run_job(&job, &renames, &inputs).await);
-    assert_eq!(seen, "d\n", "this is no longer a known issue");
+    assert_eq!(text(rig.run_job(&job, &renames, &inputs).await), "e\n");
 }
 
 pub async fn paths_outlast_the_first_thread() {

@@ -1,0 +1,30 @@
+//! Ends the processes of a task whose warden and keeper were both killed, where no PID namespace has done so.
+//!
+//! They have no ancestor left to be known by. But a filter keeps each from closing the descriptor of its run's folder.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::Path;
+
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+use crate::names::DESCRIPTOR;
+
+/// Kills those of every slot in this folder, and any that they start meanwhile.
+pub fn end_under(folder: &Path) {
+    let Ok(folder) = folder.canonicalize() else { return };
+    let is_stray = |id: &Pid| {
+        fs::read_link(format!("/proc/{id}/fd/{DESCRIPTOR}")).is_ok_and(|it| it.starts_with(&folder))
+            && fs::read(format!("/proc/{id}/comm")).is_ok_and(|it| it != b"corvid-warden\n")
+    };
+    let (mut killed, mut before) = (HashSet::new(), None);
+    while before.replace(killed.len()) != Some(killed.len()) {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let ids = entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+        for id in ids.filter(is_stray).filter(|&it| killed.insert(it)) {
+            // Its id may have passed to another process before it was opened.
+            let process = pidfd_open(id, PidfdFlags::empty()).ok().filter(|_| is_stray(&id));
+            _ = process.map(|it| pidfd_send_signal(it, Signal::KILL));
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Programs that do with their paths what works by hand, where those are plain names in one folder.
+
+use std::fs;
+use std::process::Command;
+
+use corvid_protocol::fleet::Kind;
+use tempfile::TempDir;
+
+use crate::refusals::NO_NAMESPACES;
+use crate::rig::{Rig, every_layout, kind, play, text};
+
+/// Each gets `raw/a.img` and `raw/a.hdr`, and hides its errors.
+const NAMING: [&str; 14] = [
+    "cat ${1%%.*}.hdr",
+    "python3 -c 'import sys; print(open(sys.argv[1].split(\".\")[0] + \".hdr\").read())' $1",
+    "[ -f ./$2 ] && echo found",
+    "python3 -c 'import glob, sys; print(len(glob.glob(\"./\" + sys.argv[1][:-3] + \"*\")))' $1",
+    "here=$PWD; cat $here/$2",
+    "here=$(pwd); cat $here/${1%%.*}.hdr",
+    "mkdir inner; cd inner; cat ../$2",
+    "touch x; here=$PWD; echo * | sed s/raw.//; cat $here/$2",
+    "mkdir proc; echo $?; cat $PWD/$2",
+    "cat ./$2; mkdir proc; echo $?",
+    "rm -rf proc; mkdir proc; echo $?; cat ${1%%.*}.hdr",
+    "[ -e proc ]; echo $?; cat ${1%%.*}.hdr",
+    "sleep 1.3; cat ./$2; sleep 1.3",
+    r#"echo 'int main(int n, char **a) { char p[999]; sprintf(p, "./%s", a[1]); puts(access(p, 0) ? "no" : "yes"); }' |
+    cc -include stdio.h -include unistd.h -x c -; ./a.out $2"#,
+];
+const NAMING_IN_RUNTIMES: [&str; 2] = [
+    "node -p 'fs.existsSync(path.join(\".\", process.argv[1]))' $2",
+    "echo 'class T { public static void main(String[] a) {
+    System.out.println(new java.io.File(System.getProperty(\"user.dir\"), a[0]).length()); } }' > T.java; java T.java $2",
+];
+const MOVING: [&str; 8] = [
+    "ln $1 x; wc -c < x",
+    "mv $1 x; wc -c < x; [ -e $1 ]; echo $?",
+    "perl -e 'rename shift, x' $1; wc -c < x",
+    "rm $1; [ -e $1 ]; echo $?",
+    "sed -i 1d $1; head -n 1 $1",
+    "cd ${1%/*}; mv a.img b.img; ls",
+    "echo new > x; perl -e 'rename x, shift' $1; wc -c < $1",
+    "gzip -1 $1; ls ${1%/*}",
+];
+
+fn by_hand(script: &str, inputs: &[(&str, &[u8])]) -> String {
+    let folder = TempDir::new().unwrap();
+    fs::create_dir(folder.path().join("raw")).unwrap();
+    inputs.iter().try_for_each(|(name, bytes)| fs::write(folder.path().join(name), bytes)).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script, "sh"]).args(inputs.iter().map(|it| it.0));
+    let output = shell.env("PATH", "/usr/bin:/bin:/usr/local/bin").current_dir(&folder).output();
+    String::from_utf8(output.unwrap().stdout).unwrap()
+}
+
+/// As a program that prints, and as one that has an output.
+fn forms(script: &str) -> [Kind; 2] {
+    [("exec", "sh"), ("exec > $0", "{output}")].map(|(first, name)| {
+        kind(&["sh", "-c", &format!("{first} 2> /dev/null; {script}; :"), name, "{inputs}"])
+    })
+}
+
+async fn compare(rigs: &[Rig], scripts: &[&str], image: &[u8]) {
+    let inputs = [("raw/a.img", image), ("raw/a.hdr", b"bands")];
+    for script in scripts {
+        let right = by_hand(script, &inputs);
+        assert!(!right.is_empty(), "{script}");
+        for (layout, rig) in rigs.iter().enumerate() {
+            for program in forms(script) {
+                let given = text(rig.run(&program, &inputs).await);
+                assert_eq!(given, right, "layout {layout}: {:?}", program.command);
+            }
+        }
+    }
+}
+
+pub async fn paths_can_be_cut_and_joined_as_by_hand() {
+    compare(&every_layout(), &NAMING, b"pixels").await;
+}
+
+pub async fn paths_can_be_cut_and_joined_without_namespaces() {
+    play("naming", NO_NAMESPACES);
+}
+
+pub async fn naming(rig: Rig) {
+    compare(&[rig], &NAMING, b"pixels").await;
+}
+
+pub async fn paths_can_be_cut_and_joined_on_a_disk_that_forgets_failed_lookups() {
+    let memory = TempDir::new_in("/dev/shm").unwrap();
+    // One that wants the name `proc` and joins is not served there.
+    let scripts = NAMING.into_iter().filter(|it| !it.contains("mkdir proc; echo $?; cat $PWD"));
+    let scripts = Vec::from_iter(scripts.filter(|it| !it.starts_with("cat ./$2; mkdir proc")));
+    compare(&[Rig::on_disk(memory.path())], &scripts, b"pixels").await;
+}
+
+pub async fn java_and_node_can_join_their_paths() {
+    compare(&[Rig::new()], &NAMING_IN_RUNTIMES, b"pixels").await;
+}
+
+pub async fn small_inputs_can_be_linked_moved_and_edited() {
+    compare(&every_layout(), &MOVING, b"1\n2\n").await;
+}
+
+pub async fn large_inputs_can_be_linked_moved_and_edited() {
+    let image = [&b"1\n2\n"[..], &vec![b'3'; 17 << 20]].concat();
+    let unshelved = Rig::with(|_, it| it.checkpoints.bytes = 0);
+    compare(&[Rig::new(), unshelved], &MOVING, &image).await;
+}
