@@ -12,8 +12,10 @@ use crate::protocol::{CHECKPOINT, InputFile, InputForm, OutputForm};
 
 /// Above those that programs choose for themselves, and below the usual limit.
 pub const DESCRIPTOR: i32 = 997;
-/// The run's folder, which holds the next four. `/proc/self` would lead nowhere once the first thread has ended.
+/// The run's folder, which holds the folders below. `/proc/self` would lead nowhere once the first thread has ended.
 pub const ANCHOR: &str = "/proc/thread-self/fd/997";
+/// Where that leads, on a node with namespaces. Every `/proc` has this folder, and no task has a use for it.
+pub const FIXED: &str = "/proc/fs";
 pub const WORK: &str = "work";
 /// A link to the folder that the bundle lies in.
 pub const BUNDLE: &str = "bundle";

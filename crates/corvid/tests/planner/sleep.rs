@@ -1,5 +1,6 @@
 //! Long tasks on a rover that sleeps.
 
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use crate::support::{Basin, Ran};
@@ -93,10 +94,11 @@ fn no_pause_counts_against_a_run_that_has_made_a_checkpoint() {
     let folder = basin.fleet.node("rover").settings().data.join("work/checkpoints");
     basin.until("rover", "why dem", |_| folder.read_dir().map_or(0, Iterator::count) == 1);
     let found = basin.working_file("rover", "checkpointforcorvid").unwrap();
-    let work = found.parent().unwrap().read_link().unwrap();
+    let identity = |path: &std::path::Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let work = identity(found.parent().unwrap());
     for process in std::fs::read_dir("/proc").unwrap().flatten() {
         let is_shell = std::fs::read(process.path().join("comm")).is_ok_and(|it| it == b"sh\n");
-        if is_shell && process.path().join("cwd").read_link().is_ok_and(|it| it == work) {
+        if is_shell && identity(&process.path().join("cwd")) == work {
             let mut stop = Command::new("sh");
             assert!(
                 stop.args(["-c", "kill -STOP $0"])

@@ -37,8 +37,8 @@ const OWNER_CALLS: &[Case] = &[
 ];
 
 /// Has the descriptor lead to the run's folder. Any change of the slot's mounts calls for that.
-pub fn open(order: &Order) -> io::Result<()> {
-    let run = rustix::fs::open("..", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+pub fn open(order: &Order, run: &Path) -> io::Result<()> {
+    let run = rustix::fs::open(run, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     sys::set_anchor(run.as_fd()).map_err(|_| {
         io::Error::other(format!("tasks need descriptor {DESCRIPTOR}; raise `ulimit -n` to 1024"))
     })?;

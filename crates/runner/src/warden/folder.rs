@@ -16,7 +16,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use super::namespaces::Usage;
 use super::{Fault, attributes, heaps, joins, namespaces};
-use crate::names::WORK;
+use crate::names::{FIXED, WORK};
 use crate::protocol::{DATA, INPUTS, MADE};
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
@@ -38,6 +38,8 @@ pub struct Folder {
     /// What its folders and the inputs take there.
     bare: Usage,
     has_mounts: bool,
+    /// Whether tasks find `run` at [`FIXED`], once that has been tried.
+    is_fixed: Option<bool>,
     /// Whether it has mounts, and no mode closes a file of its own to the warden.
     is_privileged: bool,
 }
@@ -49,6 +51,7 @@ impl Folder {
             in_memory: false,
             bare: Usage::default(),
             has_mounts: false,
+            is_fixed: None,
             is_privileged: false,
         };
         env::set_current_dir(folder.work()).map(|()| folder)
@@ -71,6 +74,17 @@ impl Folder {
 
     pub fn run(&self) -> PathBuf {
         self.root.join("run")
+    }
+
+    /// Call it when the runner's folder is a mount, and before anything is mounted in `run`.
+    pub fn fix_path(&mut self) {
+        let mirror = |runner| namespaces::mirror(runner, &self.run(), FIXED.as_ref()).is_ok();
+        self.is_fixed = self.is_fixed.or_else(|| self.root.parent().map(mirror));
+    }
+
+    /// The real path of `run` for a task.
+    pub fn run_as_seen(&self) -> PathBuf {
+        if self.is_fixed == Some(true) { FIXED.into() } else { self.run() }
     }
 
     pub fn work(&self) -> PathBuf {

@@ -9,6 +9,7 @@ use super::family::Stat;
 use super::openings::{follow, read_path, start_of};
 use super::refusals::as_seen_by;
 use super::stand_ins::FCHMODAT2;
+use crate::names::FIXED;
 
 /// How a call names its file.
 #[derive(Clone, Copy)]
@@ -112,7 +113,7 @@ pub fn judge_scheduling(call: &libc::seccomp_data) -> Option<Errno> {
 
 /// A task with a device may write in `/proc`, but only to its own processes.
 pub fn judge_write(path: &Path) -> Option<Errno> {
-    let real = path.canonicalize().ok()?;
+    let real = path.canonicalize().ok().filter(|it| !it.starts_with(FIXED))?;
     let id = real.strip_prefix("/proc").ok()?.iter().next()?.to_str()?.parse();
     id.map_or(true, is_foreign).then_some(Errno::ACCESS)
 }

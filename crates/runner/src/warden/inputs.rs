@@ -31,8 +31,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 /// Each file of large inputs may have a name, and a page or a mount, in memory while those pages are within
 /// one part in this many of the memory limit, or within what small inputs may take.
 const NAMES_SHARE: u64 = 16;
-/// Past the kernel's 100,000 mounts, files of any size would be copied.
-const MOST_NAMES: u64 = 1 << 16;
+/// Each takes two of the kernel's 100,000 mounts, past which files of any size would be copied.
+const MOST_NAMES: u64 = 1 << 15;
 /// Files of up to this size in all are read before any is written, so that they need no draft.
 const BRIEF_BYTES: u64 = 256 << 10;
 /// Where inputs are unpacked, before they get their names.

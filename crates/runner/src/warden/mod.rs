@@ -391,6 +391,7 @@ impl Warden {
             self.shared.withdraw()?;
         }
         self.read_only.all_but(&self.folder.work(), &access.writable)?;
+        self.folder.fix_path();
         if !access.device.is_empty() {
             self.read_only.but_for_processes()?;
         }
@@ -408,7 +409,7 @@ impl Warden {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
         if order.limits.patrol {
-            heaps::drop_hook_unless_open(order, &self.folder.run());
+            heaps::drop_hook_unless_open(order, &self.folder.run_as_seen());
         }
         let (mut next, mut terms) = (Lessons::default(), Terms::default());
         next.survey.inquires = order.inquires;
@@ -550,7 +551,7 @@ impl Warden {
         log: &mut Log,
     ) -> Result<Try, Fault> {
         let is_command = matches!(order.program, Program::Command { .. });
-        is_command.then(|| anchor::open(order)).transpose()?;
+        is_command.then(|| anchor::open(order, &self.folder.run_as_seen())).transpose()?;
         self.folder.note_bare()?;
         let resume = |locker| {
             Progress::resume(

@@ -105,6 +105,13 @@ pub fn mount_traced_memory(folder: &Path) -> io::Result<()> {
     overlay.map_or_else(|| mount_memory(folder), |it| put_mounts(it, folder))
 }
 
+/// Shows a folder of this mount at a second place, with whatever is mounted on it or in it later.
+pub fn mirror(mount: &Path, folder: &Path, place: &Path) -> io::Result<()> {
+    mount::mount_change(mount, MountPropagationFlags::PRIVATE)?;
+    mount::mount_change(mount, MountPropagationFlags::SHARED)?;
+    Ok(mount::mount_bind(folder, place)?)
+}
+
 /// Also takes away whatever is mounted below it.
 pub fn unmount(folder: &Path) -> io::Result<()> {
     Ok(mount::unmount(folder, UnmountFlags::DETACH)?)

@@ -127,7 +127,7 @@ impl<'a> Places<'a> {
             survey,
             granted,
             stand_ins,
-            run: folder.run(),
+            run: folder.run_as_seen(),
             rooms,
             is_unconfined,
             held,

@@ -12,6 +12,7 @@ use rustix::mount::{MountFlags, mount_bind_recursive, mount_remount};
 
 use super::sys;
 use crate::mounts::{self, Mounts};
+use crate::names::FIXED;
 
 #[derive(Default)]
 pub struct ReadOnly {
@@ -48,7 +49,7 @@ impl ReadOnly {
         for entry in fs::read_dir("/proc")? {
             let entry = entry?;
             let is_process = entry.file_name().to_string_lossy().parse::<u32>().is_ok();
-            if !is_process && !entry.file_type()?.is_symlink() {
+            if !is_process && entry.path() != Path::new(FIXED) && !entry.file_type()?.is_symlink() {
                 mount_bind_recursive(entry.path(), entry.path())?;
             }
         }

@@ -23,6 +23,7 @@ use super::shared::SharedFolders;
 use super::ways::Ways;
 use super::{calls, folder, heaps};
 use crate::checkpoints::is_of_kernel;
+use crate::names::{ANCHOR, FIXED, WORK};
 use crate::protocol::{Access, DATA, INPUTS, MADE, OWN_EXECUTABLE};
 use crate::view;
 
@@ -249,7 +250,7 @@ fn build_ruleset(
     // The task may do as it likes in its own folders, and the kernel's have no lasting times.
     let counts = |path: &Path| {
         let mut left_out = private.iter().map(PathBuf::as_path).chain(shared.iter().copied());
-        !left_out.any(|it| path.starts_with(it)) && !is_of_kernel(path)
+        !left_out.any(|it| path.starts_with(it)) && !path.starts_with(FIXED) && !is_of_kernel(path)
     };
     granted.ways = Ways::to(paths(), counts);
     let read = AccessFs::from_read(WANTED_ABI);
@@ -269,9 +270,11 @@ fn build_ruleset(
     }
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
-    granted.writable.push(Path::new(folder::OUT).canonicalize()?);
+    // The task has another real path to its own folders than the warden.
+    let as_seen = |path: &Path| Path::new(ANCHOR).join(WORK).join(path).canonicalize();
+    granted.writable.extend(as_seen(folder::OUT.as_ref()));
     allow(&heaps::hook(), AccessFs::ReadFile.into())?;
-    granted.readable.push(heaps::hook().canonicalize()?);
+    granted.readable.extend(as_seen(&heaps::hook()));
     let Open { whole, listed } = readable(access, settings, lookups);
     for folder in &listed {
         allow(folder, AccessFs::ReadDir.into())?;
@@ -302,7 +305,7 @@ fn build_ruleset(
     let own = shared.iter().map(PathBuf::from).chain([".", INPUTS, DATA, MADE].map(Into::into));
     for path in named.filter_map(|path| lookups.resolve(path)).chain(own) {
         allow(&path, AccessFs::from_all(WANTED_ABI))?;
-        granted.writable.extend(path.canonicalize());
+        granted.writable.extend(as_seen(&path));
     }
     Option::from(ruleset).ok_or_else(|| "Landlock is not available".into())
 }

@@ -25,7 +25,7 @@ use tokio::io::unix::AsyncFd;
 
 use super::keeper::STANDSTILL;
 use super::listener::Listener;
-use crate::names::DESCRIPTOR;
+use crate::names::{ANCHOR, DESCRIPTOR, WORK};
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
@@ -83,6 +83,7 @@ pub fn spawn(
     let mut child = Child {
         launch,
         program: &program,
+        work: &CString::new(format!("{ANCHOR}/{WORK}"))?,
         argv: &pointers(&command),
         envp: &pointers(&environment),
         filter: filter.zip(rung.as_ref().map(AsFd::as_fd)),
@@ -401,6 +402,7 @@ pub fn set_read_only(path: &Path, read_only: bool) -> io::Result<()> {
 struct Child<'a> {
     launch: &'a Launch<'a>,
     program: &'a CStr,
+    work: &'a CStr,
     argv: &'a [*const c_char],
     envp: &'a [*const c_char],
     /// With the pipe that the teller reads.
@@ -430,6 +432,9 @@ impl Child<'_> {
             libc::syscall(libc::SYS_close_range, u32::MAX, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
         } as c_int)?;
         self.launch.confine()?;
+        // SAFETY: the call only reads the path.
+        check(unsafe { libc::syscall(libc::SYS_chdir, self.work.as_ptr(), 0, 0, 0, 0, UNHELD) }
+            as c_int)?;
         let (program, argv, envp) = (self.program.as_ptr(), self.argv.as_ptr(), self.envp.as_ptr());
         // SAFETY: `pointers` ended both lists with null, and `spawn` keeps their strings alive.
         unsafe { libc::syscall(libc::SYS_execve, program, argv, envp, 0, 0, UNHELD) };

@@ -522,8 +522,8 @@ impl Watch<'_, '_> {
     }
 
     fn check_folder(&self, family: &[Process]) -> Result<(), Fault> {
-        let unnamed =
-            open::unnamed(family, self.warden.folder.root().as_os_str().as_encoded_bytes());
+        let run = self.warden.folder.run_as_seen();
+        let unnamed = open::unnamed(family, run.as_os_str().as_encoded_bytes());
         let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
         let most = self.order.limits.output_bytes;
         let added =

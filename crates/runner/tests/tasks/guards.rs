@@ -75,7 +75,7 @@ pub async fn device_and_proc() {
     let device = Device { name: "gpu".into(), paths: vec!["/dev/zero".into()], tasks: 1 };
     let rig = Rig::with(|_, settings| settings.devices = vec![device]);
     let script = format!(
-        "for it in {} $PPID $$ self thread-self; do true >> /proc/$it/oom_score_adj; echo -n $?; done",
+        "for it in {} $PPID $$ self thread-self; do true >> /proc/$it/oom_score_adj; echo -n $?; done; : > f; : > f",
         std::process::id()
     );
     for program in both_kinds(&script) {

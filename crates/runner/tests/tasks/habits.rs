@@ -7,7 +7,7 @@ use corvid_protocol::fleet::Kind;
 use tempfile::TempDir;
 
 use crate::refusals::NO_NAMESPACES;
-use crate::rig::{Rig, every_layout, kind, play, text};
+use crate::rig::{Rig, every_layout, kind, play, sh, text};
 
 /// Each gets `raw/a.img` and `raw/a.hdr`, and hides its errors.
 const NAMING: [&str; 14] = [
@@ -92,6 +92,16 @@ pub async fn paths_can_be_cut_and_joined_on_a_disk_that_forgets_failed_lookups()
     let scripts = NAMING.into_iter().filter(|it| !it.contains("mkdir proc; echo $?; cat $PWD"));
     let scripts = Vec::from_iter(scripts.filter(|it| !it.starts_with("cat ./$2; mkdir proc")));
     compare(&[Rig::on_disk(memory.path())], &scripts, b"pixels").await;
+}
+
+pub async fn real_paths_are_the_same_on_every_node_that_has_namespaces() {
+    let (program, large) = (sh("realpath . $1 $0 $HOME > $0; echo $PWD >> $0"), vec![0; 17 << 20]);
+    let expected = "@/work\n@/data/0/a\n@/made/output\n@/work\n@/work\n".replace('@', "/proc/fs");
+    for rig in [Rig::new(), Rig::with(|_, it| it.file_bytes = 0)] {
+        for input in [&b"1"[..], &large, b"1"] {
+            assert_eq!(text(rig.run(&program, &[("a", input)]).await), expected);
+        }
+    }
 }
 
 pub async fn java_and_node_can_join_their_paths() {

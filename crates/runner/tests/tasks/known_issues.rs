@@ -74,7 +74,7 @@ pub async fn a_program_that_joins_and_lists_gets_a_path_with_dots() {
     assert_eq!(stem, "/\n", "this is no longer a known issue");
 }
 
-pub async fn the_real_path_of_the_working_folder_differs_between_nodes() {
-    let real_path = async || text(Rig::new().sh("pwd -P > $0").await);
+pub async fn without_namespaces_the_real_path_of_the_working_folder_differs_between_nodes() {
+    let real_path = async || text(Rig::with(|_, it| it.sandbox = false).sh("pwd -P > $0").await);
     assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");
 }
