@@ -11,6 +11,8 @@
 **Test.** `tries::java_and_node_may_fill_a_heap_whose_bound_is_their_own`, which failed before.
 
 **Open.** Java that asks for more than the memory limit, and would catch the error, is granted it in the second try and passes the limit. A third try with the bound and without the crash would serve it, but would again accept a step that the bound has cut. With its own `-Xmx` it works, which the test shows.
+No rule can serve it. Take two programs that ask for 1 GB under a limit of 500 MB, and catch the error. One goes on with a smaller buffer, and the other skips the step, as an executor does whose future nobody reads.
+Under any bound within the limit, both throw once, print and end well. Without one, both pass the limit. So a node accepts both or neither, and the second one's result is short because of the node's bound. An `-Xmx` of the program's own makes the refusal part of what it gives by hand.
 A script that replaces `NODE_OPTIONS` and fills a heap still fails aloud, since nothing tells whose bound that was.
 
 **What is left.** The sign of one step hides the complaint of another that lacks the node's options.

@@ -2,7 +2,7 @@
 
 **Found by** a tester that is a model, on real nodes. [Its README](../../tests/bugs/crowded-input-cannot-be-renamed/README) tells how it showed.
 
-**Fixed up to 15 files for each megabyte of the memory limit, which is 61,000 by default. Open beyond that, and beyond 65,536.**
+**Fixed.** The first fix, below, held up to 15 files for each megabyte of the memory limit. Beyond that, the task now [starts again on plain files](inputs-cannot-be-moved.md).
 
 **Cause.** Such inputs lie [behind an overlay](small-files-of-input-escape-memory.md). In a user namespace that has no `redirect_dir`, so it refuses to rename a lower folder, with `EXDEV`.
 
@@ -10,8 +10,6 @@
 
 **Options that lost.** The refusal leaves no trace, so another try could follow only a program that fails. The plain folder lists in another order on each node. With no overlay at all, two tasks took 736 MB of a node that had 300.
 
-**Test.** `tries::a_folder_of_many_inputs_can_be_renamed_while_their_names_fit_in_memory`, which failed before, and which also shows what is open. `many_small_inputs_lie_on_the_disk_and_list_sorted` now states a memory limit, so that it still meets the overlay.
+**Test.** `tries::a_folder_of_many_inputs_can_be_renamed`, which failed before each fix. `many_small_inputs_lie_on_the_disk_and_list_sorted` now states a memory limit, so that it still meets the overlay.
 
 **Cost.** That sixteenth, with the kernel's entries for the names, counts toward no limit.
-
-**Open.** Beyond the bound, a program that overlooks the refusal has a wrong result accepted. `mv` and `shutil.move` copy, and work.

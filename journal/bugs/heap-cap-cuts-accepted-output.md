@@ -12,4 +12,7 @@
 
 **Cost.** A task that needs over 70% starts twice. A .NET program may now pass its limit with garbage, which fails aloud. .NET was not tried.
 
-**What is left.** A worker of Node.js whose error is hidden, which a test in `known_issues` shows, and a script that empties `NODE_OPTIONS` and hides its errors.
+**A worker's error could be hidden,** by `2> /dev/null` or by a handler. So `NODE_OPTIONS` now preloads four lines, which watch each worker through `errorMonitor` and leave the same sign. That handles nothing, so the program goes on as by hand.
+The test above has both forms, and failed before. `--import` of a `data:` address needs no file, but Node.js before 18.18 would refuse to start. `--report-uncaught-exception` misses a handled error. Node.js opens the file by its real path, so the option is left out where a folder on that is closed to tasks.
+
+**What is left.** That case, a main thread that ends before it hears of the error, and a script that empties `NODE_OPTIONS` and hides its errors.

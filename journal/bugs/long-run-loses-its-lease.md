@@ -38,7 +38,8 @@ A tester that is a model saw a hung program end at its time limit on real nodes,
 **A frozen warden kept its token.** The warden enforces the time limit, so while that process was stopped, the node added leases without end. 0.6.0 lost the token, and finished.
 The core cannot simply stop at the limit: that is in real time, leaves out pauses, and begins again with each start within a run. At 120 times the speed, the demo's map would lose its lease again.
 So the runner looks at a run's warden every two time limits, and continues it if it is stopped. The warden then ends the run as after any standstill.
-[The script](../../tests/bugs/frozen-warden-keeps-its-token/README) shows the case. By reading, a warden that a debugger or a cgroup's freezer holds, while its node runs, still keeps the token.
+[The script](../../tests/bugs/frozen-warden-keeps-its-token/README) shows the case. No signal frees a warden that a debugger or a cgroup's freezer holds, so at the same look the node kills that one, and the run does not count.
+`pauses::a_run_ends_though_a_debugger_holds_its_warden` and its twin for a freezer failed before. The second only stages the cgroup's files. To kill any warden that has used no processor time was argued, but one that waits for a slow disk looks the same.
 
 **A task fails beside its sound result.** This needs no added lease. One side of a cut has an unsaved result, and the other has claimed the task in a higher epoch and failed it on three nodes.
 When they meet, the claim gives up on the result, and the witnesses give up on the task before the bytes have crossed. That [has since been fixed](known-task-fails-beside-sound-result.md).

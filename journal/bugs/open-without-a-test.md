@@ -2,7 +2,6 @@
 
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
-- **`ln` and `mv` of inputs** fail with namespaces. Both fail loudly. No fix was tried.
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
 - **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
@@ -17,7 +16,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 - **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [a file that a script names](vouch-misses-path-inside-word.md), [a spoilt checkpoint](checkpoint-keeps-rot.md),
   [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [rot in the index of names](rot-in-the-books-index.md), [a twin's bytes in the console](logs-hide-failed-twin.md),
-  [Unicode forms](get-force-merges-names-by-case.md), [modes without namespaces](k23-tasks-change-modes.md),
+  [Unicode forms](get-force-merges-names-by-case.md),
   [a mount that hangs late](hung-program-mount-stops-node.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
   [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md),

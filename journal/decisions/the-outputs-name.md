@@ -25,7 +25,7 @@ The link for all was wrong too. A second model found that `echo *`, `find` and `
 **So a program gets only what it needs.** Few join paths, and they can be told, whereas every `python3 -m` lists its folder.
 
 1. The working folder is empty, and the path is plain.
-2. The link is there from the start if the command or its script has `$PWD/$1`, `$(pwd)/$1` or `cwd()`. It is there in a second try if the first has made the folders of a joined path, or has named one in its log.
+2. The link is there from the start if the command or its script has `$PWD/$1` or `$(pwd)/$1`. It is there in a second try if the first [has looked for it](#asking-the-cache-of-failed-lookups).
 3. If a try with the link has listed the folder, it does not count. The next has no link, and a path that begins with `/..`. The folder's time of access tells, so the warden lists it with `O_NOATIME`. On a disk without such times, the try is taken to have listed it.
 
 [What that leaves open](../bugs/link-in-working-folder.md) needs two or three rare habits in one program. These lost by argument:
@@ -34,9 +34,37 @@ The link for all was wrong too. A second model found that `echo *`, `find` and `
 - A `$PWD` that names another folder. Shells reset it unless it has the inode of `.`, and a mount needs an entry.
 - The link for all, and a second try for each program that lists the folder. That would double most Python tasks.
 
+### Asking the cache of failed lookups
+
+Rule 2 first went by the script's text and the log, because we held that a failed lookup leaves no trace. The cache had been dismissed below, since tmpfs keeps none and a disk's can be dropped. Both have an answer.
+
+`openat2` with `RESOLVE_CACHED` gives `ENOENT` for a name that was looked up in vain, and `EAGAIN` for one that was not, and adds nothing. This was tried on Linux 7.3:
+
+| File system | Before | After a failed lookup | After the name was made and removed |
+| --- | --- | --- | --- |
+| tmpfs | `EAGAIN` | `EAGAIN` | `EAGAIN` |
+| An overlay on tmpfs | `EAGAIN` | `ENOENT` | `EAGAIN` |
+| ext4 | `EAGAIN` | `ENOENT` | `ENOENT`, unless the file was still open |
+
+So the run's memory is shown through an overlay with an empty lower layer. The warden keeps an older failed lookup of its own, and a run during which that is dropped is unsure.
+It needs no namespaces, rights or held calls, so all nodes give one program the same paths.
+
+A lookup of `proc` need not be a join. So the next try has the link, and the link's time of access tells whether it was followed. If it was not, a third try has plain paths again.
+Where the cache keeps nothing, every task takes those two tries. A try is judged at a checkpoint or at its end, and never sooner, or the paths in an output would depend on timing.
+
+| Option | Verdict |
+| --- | --- |
+| An overlay entry that no listing shows | Argued. `mkdir proc` would fail unseen for every program, and nodes without namespaces would differ. |
+| A real `/corvid`, and no result elsewhere | Argued. `wc {inputs}` would differ between nodes, or never run in a default container. And `./$1` would still miss. |
+| Keep `../data`, and ask the cache for what a cut leaves, such as `.pgw` | Argued. The names cannot be foreseen, and a cut that only prints or writes leaves no failed lookup. |
+
+**Cost.** A program that joins in other words than the manual's runs twice, and one that makes a `proc` three times. Before Linux 6.10, an overlay refuses `O_TMPFILE`, for which libraries have a fallback.
+
+**A wrong guess.** Without namespaces, the warden reads the links on each held path. So `rm -r proc` seemed to follow the link, until the corpus showed it.
+
 ### A link that no listing shows
 
-A lookup that fails leaves no trace, so rule 2 is a guess. To be rid of it, [a design](the-outputs-name.patch) had the link always there. The warden held up `getdents64` and answered without it,
+While a failed lookup seemed to leave no trace, rule 2 was a guess. To be rid of it, [a design](the-outputs-name.patch) had the link always there. The warden held up `getdents64` and answered without it,
 and no try counted that had seen the link, wanted its name, or had a held call interrupted. It landed, and was taken out again after a second model ran 42 small scripts with `{output}` under both designs.
 These are starts for each of four tasks, on real nodes as root, with a load of about 75 on 32 cores:
 
@@ -72,7 +100,7 @@ but would accept the draft of `step > $1.tmp && mv $1.tmp $1; exit 0`.
 
 ## Inputs
 
-They lie under their own names, in numbered trees, so that names which collide need no other rule. A command without `{output}` gets relative paths, so its working folder stays empty.
+They lie under their own names, in numbered trees, so that names which collide need no other rule. A command without `{output}` got relative paths, until [a cut at the dot](../bugs/printing-program-cut-at-dot.md) showed their price.
 
 The listing has symbolic links then. With hard links, `gzip -d` would refuse a file. Inputs are copies, so their folders are simply writable. Between tries the warden removes what was added.
 It tells a changed input by its time of change. By size and time of modification, a second try read what `cp -p` had put there in the first, and was accepted.
@@ -85,8 +113,17 @@ environment, so no run goes on from one of 0.6.0.
 
 ## What is left
 
-`getcwd` and `realpath` give the slot's real path, which differs, and so does the shell's `$PWD`. To set that variable was undone: it mended only shells, and blinded the scripts in tests/bugs that tell nodes apart by it. A mount at a fixed place would mend that only on nodes with namespaces, and was not built. Without them it takes holding up `getcwd` and `readlink`, which every shell calls.
-`known_issues::the_real_path_of_the_working_folder_differs_between_nodes` shows it.
+With namespaces, `getcwd` and `realpath` give `/proc/fs/work`. Without them they give the slot's real path, which differs. To mend that takes holding up `getcwd` and `readlink`, which every shell calls.
+`known_issues::without_namespaces_the_real_path_of_the_working_folder_differs_between_nodes` shows it.
+
+| A fixed real path by | Verdict |
+| --- | --- |
+| Setting `$PWD` | Built and undone. It mended only shells. |
+| A new root with `/corvid` in it | Argued. A folder that is made in the machine's root later would be missing for tasks, though the node finds it. |
+| Moving the warden's mounts there | Argued. Renames between the shelf, the run and the spool would cross mounts. |
+| **A second mount that shares the first one's events, over `/proc/fs`** | Chosen. Every `/proc` has that folder. Each mounted input takes two mounts, so the most that get names in memory fell from 65,536 to 32,768. |
+
+The given paths still lead through the descriptor, since only that is the same without namespaces.
 
 ## How 0.6.0 chose
 

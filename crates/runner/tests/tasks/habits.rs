@@ -88,9 +88,9 @@ pub async fn naming(rig: Rig) {
 
 pub async fn paths_can_be_cut_and_joined_on_a_disk_that_forgets_failed_lookups() {
     let memory = TempDir::new_in("/dev/shm").unwrap();
-    // One that wants the name `proc` and joins is not served there.
-    let scripts = NAMING.into_iter().filter(|it| !it.contains("mkdir proc; echo $?; cat $PWD"));
-    let scripts = Vec::from_iter(scripts.filter(|it| !it.starts_with("cat ./$2; mkdir proc")));
+    // That one which joins cannot take the name `proc` there is a known issue.
+    let clashes = |it: &&str| it.contains("mkdir proc") && !it.starts_with("rm -rf proc");
+    let scripts = Vec::from_iter(NAMING.into_iter().filter(|it| !clashes(it)));
     compare(&[Rig::on_disk(memory.path())], &scripts, b"pixels").await;
 }
 

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use corvid_protocol::fleet::Kind;
+
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_killed_step, with_unfound_step};
 use crate::refusals::{NO_NAMESPACES, refuse_listeners};
@@ -77,4 +79,23 @@ pub async fn a_program_that_joins_and_lists_gets_a_path_with_dots() {
 pub async fn without_namespaces_the_real_path_of_the_working_folder_differs_between_nodes() {
     let real_path = async || text(Rig::with(|_, it| it.sandbox = false).sh("pwd -P > $0").await);
     assert_ne!(real_path().await, real_path().await, "this is no longer a known issue");
+}
+
+pub async fn on_a_forgetful_disk_a_program_that_takes_the_name_proc_and_joins_misses_its_file() {
+    let memory = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let program = kind(&["sh", "-c", "mkdir proc || exit; cat ./$0; :", "{inputs}"]);
+    let outcome = Rig::on_disk(memory.path()).run(&program, &[("a", b"1")]).await;
+    assert_eq!(text(outcome), "", "this is no longer a known issue");
+}
+
+pub async fn without_namespaces_or_a_listener_a_task_changes_the_mode_of_another_file() {
+    play("unguarded", NO_NAMESPACES);
+}
+
+pub async fn unguarded(rig: &Rig) {
+    refuse_listeners();
+    std::fs::write(rig.path("other"), "").unwrap();
+    let script = format!("chmod 600 {}; echo $?", rig.path("other").display());
+    let program = Kind { checks_writes: true, ..kind(&["sh", "-c", &script]) };
+    assert_eq!(text(rig.run(&program, &[]).await), "0\n", "this is no longer a known issue");
 }

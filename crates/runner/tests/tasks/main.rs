@@ -84,6 +84,7 @@ fn intercept() -> Option<ExitCode> {
             "foreign-modes" => guards::foreign_modes(&rig).await,
             "foreign-priority" => guards::foreign_priority(&rig).await,
             "no-pid-namespace" => descendants::no_pid_namespace().await,
+            "unguarded" => known_issues::unguarded(&rig).await,
             "naming" => habits::naming(rig).await,
             "left-in-tmp" => known_issues::left_in_tmp(&rig).await,
             "own-stop" => watching::own_stop(&rig, &folder).await,
@@ -242,6 +243,8 @@ fn main() -> ExitCode {
             large_inputs_can_be_linked_moved_and_edited,
         ],
         known_issues: [
+            on_a_forgetful_disk_a_program_that_takes_the_name_proc_and_joins_misses_its_file,
+            without_namespaces_or_a_listener_a_task_changes_the_mode_of_another_file,
             without_namespaces_or_a_listener_a_program_finds_a_file_in_tmp_that_it_cannot_read,
             a_limit_that_is_lowered_and_restored_between_two_checks_goes_unseen,
             a_program_that_joins_and_lists_gets_a_path_with_dots,
