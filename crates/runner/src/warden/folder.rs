@@ -15,7 +15,7 @@ use rustix::fs::{Dir, Mode, OFlags};
 use rustix::thread::{CapabilitySet, capabilities};
 
 use super::namespaces::Usage;
-use super::{Fault, attributes, heaps, joins, namespaces};
+use super::{Fault, attributes, joins, namespaces};
 use crate::names::{FIXED, WORK};
 use crate::protocol::{DATA, INPUTS, MADE};
 
@@ -38,6 +38,8 @@ pub struct Folder {
     /// What its folders and the inputs take there.
     bare: Usage,
     has_mounts: bool,
+    /// Whether a task can also remove or replace the folders, as it can without the sandbox.
+    pub is_exposed: bool,
     /// Whether tasks find `run` at [`FIXED`], once that has been tried.
     is_fixed: Option<bool>,
     /// Whether it has mounts, and no mode closes a file of its own to the warden.
@@ -51,6 +53,7 @@ impl Folder {
             in_memory: false,
             bare: Usage::default(),
             has_mounts: false,
+            is_exposed: false,
             is_fixed: None,
             is_privileged: false,
         };
@@ -152,13 +155,11 @@ impl Folder {
 
     fn reset(&self) -> io::Result<()> {
         attributes::reset(&self.root, ROOT_MODE)?;
-        if !self.has_mounts {
-            // Without the sandbox, a task can also remove or replace its folders.
+        if self.is_exposed {
             furnish(&self.run())?;
             env::set_current_dir(self.work())?;
         }
         reset(&self.run())?;
-        heaps::provide_hook("..".as_ref())?;
         reset(&self.work())?;
         let dated = [INPUTS, DATA].map(Path::new);
         dated.into_iter().try_for_each(|it| attributes::reset_but_for_times(it, MODE))?;
@@ -189,8 +190,7 @@ fn furnish(run: &Path) -> io::Result<()> {
     make(run)?;
     reset(run)?;
     let names = BESIDE_WORK.into_iter().chain([WORK]).flat_map(|it| Path::new(it).file_name());
-    names.map(|it| run.join(it)).try_for_each(|it| make(&it))?;
-    heaps::provide_hook(run)
+    names.map(|it| run.join(it)).try_for_each(|it| make(&it))
 }
 
 fn make(folder: &Path) -> io::Result<()> {

@@ -44,9 +44,9 @@ pub fn hook() -> PathBuf {
     Path::new("..").join(HEAP_HOOK)
 }
 
-/// Writes the hook into a run's folder, or mends it.
-pub fn provide_hook(run: &Path) -> io::Result<()> {
-    let (path, mode) = (run.join(HEAP_HOOK), Permissions::from_mode(libc::S_IFREG | 0o644));
+/// Writes the hook into the run's folder, or mends it.
+pub fn provide_hook() -> io::Result<()> {
+    let (path, mode) = (hook(), Permissions::from_mode(libc::S_IFREG | 0o644));
     if path.metadata().is_ok_and(|it| it.len() == HOOK.len() as u64 && it.permissions() == mode) {
         return Ok(());
     }
@@ -56,7 +56,7 @@ pub fn provide_hook(run: &Path) -> io::Result<()> {
 
 /// Node.js opens the hook by its real path, and would not start if a folder on that is closed to tasks.
 pub fn drop_hook_unless_open(order: &mut Order, run: &Path) {
-    if view::probe(&run.join(HEAP_HOOK)).is_err() {
+    if view::probe(run).is_err() {
         let option = hook_option();
         let all = order.environment.iter_mut().chain(&mut order.unbounded_options);
         all.for_each(|it| *it = it.replace(&option, ""));

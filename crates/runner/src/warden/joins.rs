@@ -5,6 +5,7 @@
 //! needs it. A [failed lookup](super::misses) tells of that, and times of access tell what it did with the link.
 
 use std::fs::{self, File};
+use std::io::ErrorKind::{PermissionDenied, Unsupported};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -176,7 +177,7 @@ impl<'a> Witness<'a> {
     }
 }
 
-/// `None` if this file system keeps no times of access.
+/// `None` if this file system keeps no links, or no times of access.
 fn make_link() -> io::Result<Option<OwnedFd>> {
     let time = |tv_sec, tv_nsec| Timespec { tv_sec, tv_nsec };
     let times =
@@ -187,7 +188,11 @@ fn make_link() -> io::Result<Option<OwnedFd>> {
             .try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))
     };
     fs::create_dir_all(link().with_file_name(""))?;
-    symlink(ANCHOR, link())?;
+    let give_up = || folder::remove(FIRST_PART.as_ref()).map(|()| None);
+    match symlink(ANCHOR, link()) {
+        Err(error) if matches!(error.kind(), PermissionDenied | Unsupported) => return give_up(),
+        made => made?,
+    }
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let made = rustix::fs::open(link(), flags, Mode::empty())?;
     set_back()?;
@@ -195,7 +200,7 @@ fn make_link() -> io::Result<Option<OwnedFd>> {
     if was_followed(&made) && was_listed() {
         return Ok(set_back().map(|()| Some(made))?);
     }
-    folder::remove(FIRST_PART.as_ref()).map(|()| None)
+    give_up()
 }
 
 fn was_followed(link: &OwnedFd) -> bool {

@@ -355,6 +355,7 @@ impl Warden {
             return Ok(());
         }
         (self.sentry, self.most_threads) = (Sentry::post(), machine::most_threads(machine));
+        self.folder.is_exposed = !is_sandboxed;
         if is_sandboxed && namespaces::enter_for_mounts(self.folder.root()) {
             self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
         }
@@ -552,6 +553,7 @@ impl Warden {
     ) -> Result<Try, Fault> {
         let is_command = matches!(order.program, Program::Command { .. });
         is_command.then(|| anchor::open(order, &self.folder.run_as_seen())).transpose()?;
+        is_command.then(heaps::provide_hook).transpose()?;
         self.folder.note_bare()?;
         let resume = |locker| {
             Progress::resume(

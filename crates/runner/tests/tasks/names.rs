@@ -99,7 +99,7 @@ os.mkdir(path + '.index'); open(path + '.index/log', 'x')";
 
 pub async fn a_second_try_finds_the_inputs_as_the_first_did() {
     let rig = Rig::with(|_, settings| settings.file_bytes = 1_000_000);
-    let outgrows = "head -c 2M /dev/zero > f; while mountpoint -q ..; do sleep 0.01; done";
+    let outgrows = "head -c 2M /dev/zero > f; while [ $(stat -f -c %b ..) = $(stat -f -c %b /dev/shm) ]; do sleep 0.01; done";
     let locks = format!("set -e; stat -c %Y ${{1%/*}} > $0; mkdir $1.lock; {outgrows}");
     assert_eq!(text(rig.run(&sh(&locks), &[("a", b"1")]).await), "946684800\n");
     for change in ["echo 2 >> $1", "rm $1", "printf 2 > a; touch -r $1 a; cp -p a $1"] {

@@ -33,7 +33,7 @@ pub async fn every_try_gets_its_inputs_afresh() {
         ("mkdir $1.lock; echo 5 >> $1", "1"),
     ];
     let causes = [
-        "head -c 2M /dev/zero > f; while mountpoint -q ..; do sleep 0.01; done",
+        "head -c 2M /dev/zero > f; while [ $(stat -f -c %b ..) = $(stat -f -c %b /dev/shm) ]; do sleep 0.01; done",
         ": >> /dev/stdout",
     ];
     for (size, room) in [(1, 0), (LARGE, 0), (LARGE, u64::MAX)] {
