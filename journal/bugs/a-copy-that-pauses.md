@@ -58,6 +58,9 @@ A new field among the vouches would have cost a node all of them if its upgrade 
 
 **Cost.** If the command's first word is a script, as 262 of those 958 programs are, an update of it stops the kind until `corvid installed`, or an `init` on a machine that has the same update.
 
+**Whole binaries that failed this rule** were looked at later. patchelf 0.17 leaves one zero after the last part, and in conda-forge's Go programs also nonsense in the reserved first section. Both are now allowed, and `so_does_one_that_was_patched` failed before.
+Such a file ends in a segment, so its last kilobyte must not be all zeros. One with data appended still takes a vouch, and must: the same bytes may be the cut copy of a longer one. `a_binary_on_the_path_runs_on_nobodys_word_exactly_if_it_is_whole` shows that.
+
 Four tests in crates/deploy/tests/programs.rs failed before. `nor_does_one_among_the_systems_programs` was written afterwards.
 
 ## What is left

@@ -10,4 +10,7 @@ is kept.
 
 **Test.** `a_run_whose_readable_folder_is_replaced_gives_no_result` in crates/runner/tests/tasks, seen to fail without the fix.
 
-**Cost.** One `stat` for each granted path in each run. A path that is replaced and put back within a run is left to the second run.
+**Cost.** One `stat` for each granted path in each run.
+
+**Put back within the run.** [A folder or link that was moved](readable-gap-cuts-accepted-run.md) ends the run. A single file was passed over, since a new hard link sets its time of change too, so a sure run could have missed it.
+That now makes the run unsure, at the cost of a second run after a backup by hard links. Two rows of `grants::a_run_gives_no_result_if_a_granted_path_was_away_for_a_moment` show it, and the first failed before. A file deeper in a readable folder is not watched.

@@ -11,3 +11,6 @@ checkpoint, and 11 was accepted for 30.
 
 **Cost.** Tasks begin afresh after a node's data has been copied. A snapshot of the whole disk, or a backup by hard links, still passes for
 the original.
+
+**Open.** `checkpoints::known_issue_one_from_a_snapshot_is_resumed` shows it. To begin every second run afresh was argued, and is not enough: a restored node need not know that the first run ended, and takes its own for the first.
+Nothing on its disk differs from a plain shutdown. So a result would have to name the run whose checkpoint it went on from, which changes the ledger. That was not built.

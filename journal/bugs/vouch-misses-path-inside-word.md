@@ -12,4 +12,7 @@ So it now counts only if a file was there at the vouch.
 
 **Test.** `a_path_inside_a_word_is_vouched_for_too`, which failed before.
 
-**Cost.** Such files now need a vouch when they change. A script's path that only a node's own `readable` opens, one that the script puts together, and those in `environment` are still not covered.
+**Cost.** Such files now need a vouch when they change. A script's path that only a node's own `readable` opens, and one that the script puts together, are still not covered. `known_issue_so_does_a_file_whose_path_a_script_puts_together` shows the last.
+
+**Files in `environment`** are now recorded too, if they lie under the same folders. They take no vouch at first sight, since `init` of 0.7.0 signed no sample of them, and an upgrade would have stopped the kind.
+So a first copy that is cut still runs, and so does an old file under a new version until it is replaced. `a_file_that_the_environment_names_keeps_its_bytes_for_as_long_as_the_version` failed before. They are hashed with the program, which costs time for a large one.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use corvid_core::fleet::{Device, Kind};
 use corvid_formats::BUNDLE;
 pub use corvid_runner::find_program as path;
-use corvid_runner::{Bundle, Reach, paths_in, plain_paths_in, view};
+use corvid_runner::{Bundle, Reach, paths_in, paths_in_environment, plain_paths_in, view};
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::ioctl_fionread;
@@ -231,6 +231,7 @@ impl Guard {
         let words = kind.command.iter().flatten();
         let plain = Vec::from_iter(words.flat_map(|it| plain_paths_in(it, &kind.readable)));
         let mut paths = Signed::of(&self.charter, name).installed_paths(kind);
+        paths.extend(paths_in_environment(kind));
         paths
             .retain(|it| plain.contains(it) || self.vouches.hash_of(kind.name(name), it).is_some());
         paths
@@ -395,9 +396,7 @@ impl Guard {
             return Some(format!("{} {flaw}; {cure}", path.display()));
         }
         let vouched = self.vouches.of(name).and_then(|it| it.version.as_ref());
-        if !signed.needs_vouch(kind) {
-            // The authority has signed all that tells one version from another.
-        } else if vouched == Some(&kind.version) {
+        if vouched == Some(&kind.version) {
             let present = |path: &PathBuf| path.is_file().then(|| hash(path)).flatten();
             let differs =
                 |path: &PathBuf| present(path).as_ref() != self.vouches.hash_of(name, path);
@@ -409,7 +408,7 @@ impl Guard {
                 };
                 return Some(format!("{} {flaw}; {cure}", path.display()));
             }
-        } else {
+        } else if signed.needs_vouch(kind) {
             return Some(format!("nobody has vouched for this version of its program; {cure}"));
         }
         None

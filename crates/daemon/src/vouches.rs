@@ -13,6 +13,7 @@ use std::path::{Component, Path, PathBuf};
 
 use corvid_core::fleet::Kind;
 use corvid_link::write_private;
+use corvid_runner::paths_in_environment;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +77,11 @@ impl Signed {
                 || self.is_bundled(path)
         };
         programs::named_paths(kind).filter(|path| !is_signed(path)).collect()
+    }
+
+    /// The files that its `environment` names. They take nobody's word, but must stay as they were first seen.
+    pub(crate) fn noted_files(&self, kind: &Kind) -> Vec<PathBuf> {
+        paths_in_environment(kind).filter(|it| !self.is_bundled(it) && it.is_file()).collect()
     }
 
     /// By its text, since a word may go on as a list of paths or a script.
@@ -330,6 +336,7 @@ impl Vouches {
             // An unsigned fleet file may follow.
             vouch.files.extend(copied.map(|(it, path)| (self.home.name(&path).into(), it.clone())));
             vouch.bind_new_files(&parts.installed_paths(kind), self.home);
+            vouch.bind_new_files(&parts.noted_files(kind), self.home);
             let is_whole = |path: &PathBuf| {
                 let sample = charter.clauses.samples.get(path);
                 sample.is_some() && sample == vouch.files.get(self.home.name(path))
@@ -476,10 +483,10 @@ pub fn vouch(
     let kind = kind.ok_or_else(|| refuse(format!("it has no kind {name} with a command")))?;
     let signed = Signed::of(&charter, name);
     let found = signed.taken_as_found(kind);
-    if signed.program && !signed.needs_vouch(kind) && found.is_empty() {
+    let paths = [signed.installed_paths(kind), signed.noted_files(kind)].concat();
+    if signed.program && paths.is_empty() && found.is_empty() {
         return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
     }
-    let paths = signed.installed_paths(kind);
     let files = Vec::from_iter(paths.iter().filter(|path| path.is_file()).cloned());
     if let Some(path) = files.iter().chain(&found).find(|it| programs::is_being_written(it)) {
         return Err(SettingsError::new(path, "it is still being written; let the copy end first"));

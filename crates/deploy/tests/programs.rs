@@ -1,9 +1,13 @@
 //! Which version a node takes a program for, if that has no signed hash.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use corvid_daemon::{Settings, Setup, vouches};
 use corvid_deploy::{Request, init, node_dir};
@@ -473,6 +477,24 @@ fn a_binary_on_the_path_runs_on_nobodys_word_exactly_if_it_is_whole() {
     }
 }
 
+/// It is laid out as by patchelf 0.17: the table of sections, then a new segment, then one zero.
+#[test]
+fn so_does_one_that_was_patched() {
+    let (node, mut whole) = (Node::sign_tool(None, &[]), fs::read("/bin/cat").unwrap());
+    let word = |at: usize| usize::from_le_bytes(whole[at..at + 8].try_into().unwrap());
+    let (segments, sections, end) = (word(0x20), word(0x28), whole.len());
+    let mut set = |at: usize, value: usize| whole[at..at + 8].copy_from_slice(&value.to_le_bytes());
+    set(segments + 8, end);
+    set(segments + 32, 2000);
+    // In Go's programs it also leaves nonsense in the first entry, which is reserved.
+    set(sections + 24, 2 * end);
+    whole.extend([7; 2000].into_iter().chain([0]));
+    assert!(node.runs_tool(&whole));
+    assert!(!node.runs_tool(&whole[..end]) && !node.runs_tool(&whole[..end + 1999]));
+    assert!(!node.runs_tool(&[&whole[..end], &[0; 2001]].concat()));
+    assert!(!node.runs_tool(&[&whole[..], &[0]].concat()));
+}
+
 #[test]
 fn a_script_on_the_path_runs_on_the_authoritys_word_and_after_an_upgrade() {
     let node = Node::sign_tool(None, &["k"]);
@@ -569,6 +591,66 @@ fn a_path_inside_a_word_is_vouched_for_too() {
         node.write("table", "2");
         assert!(!node.runs_after_a_start(), "{word}");
     }
+}
+
+#[test]
+fn a_file_that_the_environment_names_keeps_its_bytes_for_as_long_as_the_version() {
+    for program in ["@/sh", "./script", "cat"] {
+        let node = Node(TempDir::new().unwrap());
+        fs::create_dir(node.path("tables")).unwrap();
+        for name in ["sh", "script", "tables/gain"] {
+            node.write(name, "1");
+        }
+        let sign = |version: u32| {
+            let keys = "readable=['@/tables'],environment={GAIN='@/tables/gain',ALL='@/tables'}";
+            let kind = format!("k={{version='{version}',command=['{program}'],{keys}}}");
+            let installed = Vec::from_iter((program != "./script").then_some("k"));
+            node.sign_kind(&kind.replace('@', node.0.path().to_str().unwrap()), &installed);
+        };
+        sign(1);
+        assert!(node.runs_after_a_start(), "{program}");
+        node.write("tables/gain", "2");
+        assert!(!node.runs_after_a_start(), "{program}");
+        sign(2);
+        assert!(node.runs_after_a_start(), "{program}");
+        node.write("tables/gain", "3");
+        assert!(!node.runs_after_a_start(), "{program}");
+        node.vouch(2);
+        assert!(node.runs_after_a_start(), "{program}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has changed under its version")]
+fn known_issue_so_does_a_file_whose_path_a_script_puts_together() {
+    let node = Node::at_version_1();
+    node.write("table", "1");
+    let kind = "k={version='2',command=['@/sh','cd @; cat table'],readable=['@']}";
+    node.sign_kind(&kind.replace('@', node.0.path().to_str().unwrap()), &["k"]);
+    assert!(node.runs_after_a_start());
+    node.write("table", "2");
+    assert!(!node.runs_after_a_start(), "it has changed under its version");
+}
+
+/// A lease stands in for a mount that hangs just after it has answered: only an opening waits.
+#[test]
+#[should_panic(expected = "the start waits for the program")]
+fn known_issue_a_node_starts_though_its_program_stalls_after_the_first_look() {
+    const HOLDS: &str = "import fcntl, os, signal, sys
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(os.open(sys.argv[1], os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True); sys.stdin.read()";
+    let (node, mut holder) = (Node::at_version_1(), Command::new("python3"));
+    holder.args(["-c", HOLDS]).arg(node.path("script"));
+    let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let (done, started) = mpsc::channel();
+    let is_prompt = thread::scope(|scope| {
+        scope.spawn(|| done.send(node.runs_after_a_start()));
+        let is_prompt = started.recv_timeout(Duration::from_secs(10)).is_ok();
+        holder.wait().map(|_| is_prompt).unwrap()
+    });
+    assert!(is_prompt, "the start waits for the program");
 }
 
 #[test]

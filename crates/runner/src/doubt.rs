@@ -44,7 +44,9 @@ pub enum Doubt {
     Traced,
     #[error("an input on the disk could not be read, or had other bytes, after it was used")]
     Inputs,
-    #[error("a folder on the way to a path that it may read had its times or mode set")]
+    #[error(
+        "a path that it may read, or a folder on the way, had its times, mode or links changed"
+    )]
     Ways,
     #[error("the kernel did not keep which files it had looked for in its working folder")]
     Lookups,

@@ -2,14 +2,29 @@
 
 use std::path::{Path, PathBuf};
 
+use corvid_protocol::fleet::Kind;
+
 /// Where programs are installed, besides a kind's `readable` folders.
 const INSTALLED: [&str; 2] = ["/opt", "/usr/local"];
 
 /// A word that is a path, or has one after a `=`, may be a list of them. Any other can be a script or a
 /// pattern, so there only a path counts that leads to where something is installed.
 pub fn paths_in(word: &str, readable: &[PathBuf]) -> Vec<PathBuf> {
-    let folders = || readable.iter().map(PathBuf::as_path).chain(INSTALLED.map(Path::new));
-    find(word, readable, |path| folders().any(|it| path.starts_with(it)))
+    find(word, readable, |path| is_installed(path, readable))
+}
+
+/// Those that a kind's variables name, where programs are installed. The system's files change with its updates.
+pub fn paths_in_environment(kind: &Kind) -> impl Iterator<Item = PathBuf> {
+    let all = kind.environment.values().flat_map(|it| paths_in(it, &kind.readable));
+    all.filter(|it| is_installed(it, &kind.readable))
+}
+
+fn is_installed(path: &Path, readable: &[PathBuf]) -> bool {
+    readable
+        .iter()
+        .map(PathBuf::as_path)
+        .chain(INSTALLED.map(Path::new))
+        .any(|it| path.starts_with(it))
 }
 
 /// Those that are surely meant as paths, whatever is there.

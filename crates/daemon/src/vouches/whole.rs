@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use elf::ElfStream;
@@ -15,6 +16,9 @@ use super::Signed;
 use crate::charter::Charter;
 use crate::programs::{self, hash};
 use crate::settings::Settings;
+
+/// A binary that ends in so many zeros is taken for unfilled.
+const TAIL_BYTES: u64 = 1024;
 
 /// The hashes of files that were as the authority's, or that somebody has vouched for.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -69,11 +73,20 @@ pub(super) fn is_whole_binary(path: &Path) -> bool {
     let Ok(binary) = ElfStream::<AnyEndian, _>::open_stream(&file) else { return false };
     let (head, sections) = (&binary.ehdr, binary.section_headers());
     let table = (head.e_shoff, u64::from(head.e_shentsize) * sections.len() as u64);
-    let stored = sections.iter().filter(|it| it.sh_type != SHT_NOBITS);
+    // The first entry is reserved, and patchelf can leave nonsense there.
+    let stored = sections.iter().skip(1).filter(|it| it.sh_type != SHT_NOBITS);
     let segments = binary.segments().iter().map(|it| (it.p_offset, it.p_filesz));
     let parts = stored.map(|it| (it.sh_offset, it.sh_size)).chain(segments).chain([table]);
-    let end = parts.map(|(start, bytes)| start.saturating_add(bytes)).max();
+    let end = parts.map(|(start, bytes)| start.saturating_add(bytes)).max().unwrap_or(0);
+    // One byte more is asked for than patchelf adds, which is a zero.
+    let (start, mut tail) = (end.saturating_sub(TAIL_BYTES), Vec::new());
+    let read = (&file)
+        .seek(SeekFrom::Start(start))
+        .and_then(|_| (&file).take(TAIL_BYTES + 2).read_to_end(&mut tail));
+    let Some((last, padding)) = tail.split_at_checked((end - start) as usize) else { return false };
     // A copy may be given its length first, and end in zeros until it is filled.
-    sections.last().is_none_or(|it| it.sh_type != SHT_NULL)
-        && file.metadata().is_ok_and(|it| Some(it.len()) == end)
+    read.is_ok()
+        && matches!(padding, [] | [0])
+        && sections.last().is_none_or(|it| it.sh_type != SHT_NULL)
+        && last.iter().any(|&it| it != 0)
 }

@@ -255,7 +255,10 @@ impl Warden {
         let laid_out = self.receive_inputs(&mut order)?;
 
         if let Some(locker) = &mut order.checkpoint {
-            locker.note_readable_files(&order.machine);
+            locker.note_readable_files(
+                find_program(order.program.name(), &order.search_path),
+                &order.machine,
+            );
         }
         let mut log = Log::new(order.limits.log_bytes);
         self.may_be_shut_down.set(false);

@@ -109,9 +109,12 @@ impl Ways {
         let Some(now) = Mark::of(path).filter(|it| it.place == then.place) else {
             return State::Broken;
         };
-        // A file's time says nothing, since a new link to it sets that too.
-        if !now.kind.is_dir() && !now.kind.is_symlink() || now.changed == then.changed {
+        if now.changed == then.changed {
             State::Whole
+        } else if !now.kind.is_dir() && !now.kind.is_symlink() {
+            // A new link to a file leaves the same trace as a swap that was undone.
+            let was_written = now.changed == now.modified;
+            if was_written || !now.kind.is_file() { State::Whole } else { State::Touched }
         } else if now.rights != then.rights {
             State::Broken
         } else if now.changed == now.modified {

@@ -156,7 +156,9 @@ pub async fn gaps(root: &Path) {
     let (go, tables) = (root.join("signs/go"), root.join("link/tables"));
     let rig = Rig::with(|_, settings| settings.readable.push(root.join("signs")));
     let script = format!("{}; cat {tables:?}/*/a; :", awaiting(&go));
-    let program = kind(&["sh", "-c", &script, tables.to_str().unwrap()]);
+    let mut program = kind(&["sh", "-c", &script, tables.to_str().unwrap()]);
+    arrange(root, "mkdir files; touch files/gain");
+    program.readable.push(root.join("files/gain"));
     arrange(
         root,
         "mkdir -p camera/tables; touch camera/frame; touch -d 2001-01-01 camera camera/*",
@@ -169,6 +171,9 @@ pub async fn gaps(root: &Path) {
         ("mv real r; mv r real", ":", None),
         ("mv link l; mv l link", ":", None),
         ("chmod 0 real; chmod 755 real", ":", unsure),
+        ("cd files; mv gain old; touch gain; mv old gain", ":", unsure),
+        ("chmod 0 files/gain; chmod 644 files/gain", ":", unsure),
+        ("echo more >> files/gain", ":", sure),
         ("chmod 700 real", "chmod 755 real", None),
         ("cp -a camera/. real", ":", unsure),
         ("cp -a camera/. real", ":", unsure),

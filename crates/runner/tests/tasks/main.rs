@@ -85,6 +85,7 @@ fn intercept() -> Option<ExitCode> {
             "foreign-priority" => guards::foreign_priority(&rig).await,
             "no-pid-namespace" => descendants::no_pid_namespace().await,
             "unguarded" => known_issues::unguarded(&rig).await,
+            "hung-program" => mounts::hung_program(&folder).await,
             "naming" => habits::naming(rig).await,
             "left-in-tmp" => known_issues::left_in_tmp(&rig).await,
             "own-stop" => watching::own_stop(&rig, &folder).await,
@@ -131,6 +132,7 @@ fn main() -> ExitCode {
             a_program_that_was_swapped_and_put_back_begins_afresh,
             that_of_a_failed_try_is_not_resumed,
             one_from_a_backup_is_not_resumed,
+            known_issue_one_from_a_snapshot_is_resumed,
             only_what_was_declared_is_resumed_and_only_once,
             another_version_or_input_begins_afresh,
             one_is_resumed_after_its_kind_has_got_a_later_version,
@@ -270,6 +272,7 @@ fn main() -> ExitCode {
         ],
         mounts: [
             a_later_mount_is_read_only,
+            a_run_is_drafted_though_the_mount_of_its_program_hangs,
             no_warden_keeps_a_disk_that_was_unmounted,
             a_run_whose_readable_folder_is_replaced_gives_no_result,
         ],
