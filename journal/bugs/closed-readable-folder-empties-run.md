@@ -11,3 +11,5 @@
 **Cost.** Five system calls for each granted path in each run.
 
 **What is left.** Only the granted path itself is probed. A closed file deep inside it is refused as it would be to any user.
+
+**Seen, and not fixed.** As an ordinary user with its folders under `/tmp`, `grants::no_run_begins_to_which_a_granted_path_is_closed` fails. By reading, a word there that the node cannot resolve is taken for the run's own scratch path, though it shares its first folder with the node's data, and so leads to the real one.

@@ -59,6 +59,7 @@ Where the cache keeps nothing, every task takes those two tries. A try is judged
 | Keep `../data`, and ask the cache for what a cut leaves, such as `.pgw` | Argued. The names cannot be foreseen, and a cut that only prints or writes leaves no failed lookup. |
 
 **Cost.** A program that joins in other words than the manual's runs twice, and one that makes a `proc` three times. Before Linux 6.10, an overlay refuses `O_TMPFILE`, for which libraries have a fallback.
+With the fixed path and the heap's hook, a tiny run's warden makes 202 system calls where it made 190. In four alternating pairs, at a load of 100 on 32 cores, such a run took 1.4 to 1.9 ms of processor time against 1.0 to 1.7 ms. That is too noisy to be a measurement, and wants a quiet machine.
 
 **A wrong guess.** Without namespaces, the warden reads the links on each held path. So `rm -r proc` seemed to follow the link, until the corpus showed it.
 
