@@ -201,7 +201,7 @@ pub struct FeedEvent {
     pub outdated: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedKind {
     /// It is accepted, and this node is one of the task's homes or `deliver` nodes.

@@ -7,10 +7,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{ConnectInfo, State};
 use corvid_api::{self as model, FeedEvent, FeedKind, FeedQuery, limits};
-use corvid_core::ids::{Hash, StartId, TaskId};
+use corvid_core::ids::{Hash, PlanId, StartId, TaskId};
 use corvid_core::io::Notice;
+use corvid_core::node::inspect::Inspector;
 use corvid_core::pack::Blob;
 use corvid_core::vault::{PackSet, Vault};
+use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{OnceCell, broadcast, watch};
 
@@ -33,6 +35,8 @@ pub struct Feed {
     /// The packs that were stowed at the start. No result in them is announced again.
     stowed: PackSet,
     has_stowed_results: OnceCell<bool>,
+    /// Entries that a reader was not told of, by the plan that they wait for. They then come again.
+    held: Mutex<BTreeMap<PlanId, BTreeSet<Entry>>>,
 }
 
 /// The newest entries of an endless sequence.
@@ -66,8 +70,8 @@ impl Recent {
 
 impl Feed {
     pub fn new(start: StartId, stowed: PackSet) -> Self {
-        let (recent, has_stowed_results) = Default::default();
-        Self { start, recent, stowed, has_stowed_results }
+        let (recent, has_stowed_results, held) = Default::default();
+        Self { start, recent, stowed, has_stowed_results, held }
     }
 
     fn cursor(&self, position: u64) -> String {
@@ -123,6 +127,33 @@ async fn may_tell(api: &Api, query: &FeedQuery) -> bool {
     query.stale || matches!(api.inspect(|node| node.caught_up()).await, Ok(true))
 }
 
+/// The plan without which the node cannot tell whether this result is withdrawn, and so answers no read.
+fn awaited_plan(node: &Inspector, &(_, task, hash): &Entry) -> Option<PlanId> {
+    let plan = node.plan(task.plan)?;
+    node.unread_plan_behind(task, None)?;
+    let dataset = node.choose(&plan.name(task.index), Some(&hash.to_string())).ok();
+    node.unread_plan_behind(task, dataset.and_then(|it| it.item.made))
+}
+
+/// Has those come again whose plan is no longer awaited. Tells whether any are left.
+async fn release_held(api: &Api) -> bool {
+    let first = |(&plan, entries): (&PlanId, &BTreeSet<Entry>)| Some((plan, *entries.first()?));
+    let mut firsts = Vec::from_iter(api.feed.held.lock().iter().filter_map(first));
+    if firsts.is_empty() {
+        return false;
+    }
+    let freed = api.inspect(move |node| {
+        firsts.retain(|(plan, entry)| awaited_plan(node, entry) != Some(*plan));
+        firsts
+    });
+    let freed = freed.await.unwrap_or_default();
+    let mut held = api.feed.held.lock();
+    for entry in freed.iter().filter_map(|(plan, _)| held.remove(plan)).flatten() {
+        api.feed.recent.send_modify(|recent| recent.push(entry));
+    }
+    !held.is_empty()
+}
+
 fn entry(notice: &Notice) -> Option<Entry> {
     match *notice {
         Notice::Final { task, hash } => Some((FeedKind::Final, task, hash)),
@@ -149,8 +180,13 @@ pub async fn feed(
         while !has_gap && !may_tell(&api, &query).await {
             tokio::time::sleep(CATCH_UP_POLL).await;
         }
-        drop(recent.wait_for(|recent| has_gap || recent.end() > asked).await);
+        let is_news = |recent: &Recent| has_gap || recent.end() > asked;
+        while release_held(&api).await && !is_news(&recent.borrow()) {
+            drop(tokio::time::timeout(CATCH_UP_POLL, recent.changed()).await);
+        }
+        drop(recent.wait_for(is_news).await);
     };
+    release_held(&api).await;
     let pacing = caller.let_pace();
     drop(tokio::time::timeout(Duration::from_millis(query.wait_ms), news).await);
     drop(pacing);
@@ -164,15 +200,21 @@ pub async fn feed(
     plans.sort_unstable();
     plans.dedup();
     let results: Vec<_> = entries.iter().map(|&(_, task, hash)| (task, hash)).collect();
+    let judged = if query.stale { Vec::new() } else { entries.clone() };
     // Only plans and marks are fetched on the node's thread. The names are spelt out on this one.
     let known = api.inspect(move |node| {
         let plans = plans.into_iter().filter_map(|id| Some((id, node.plan(id)?.clone())));
         let flagged = results.iter().map(|it| it.0).filter(|&task| node.is_flagged(task));
         let withdrawn = results.iter().copied().filter(|it| node.is_result_withdrawn(it.0, it.1));
         let marks = (BTreeSet::from_iter(flagged), BTreeSet::from_iter(withdrawn));
-        (BTreeMap::from_iter(plans), marks, node.taint().clone())
+        let held = judged.into_iter().filter_map(|it| Some((it, awaited_plan(node, &it)?)));
+        (BTreeMap::from_iter(plans), marks, node.taint().clone(), BTreeMap::from_iter(held))
     });
-    let (plans, (flagged, withdrawn), taint) = known.await?;
+    let (plans, (flagged, withdrawn), taint, held) = known.await?;
+    entries.retain(|entry| !held.contains_key(entry));
+    for (entry, plan) in held {
+        api.feed.held.lock().entry(plan).or_default().insert(entry);
+    }
     let empty = Blob::empty_result().hash;
     let event = |&(kind, task, hash): &Entry| {
         let validity = taint.validity(task);
@@ -196,8 +238,6 @@ pub async fn feed(
 
 #[cfg(test)]
 mod tests {
-    use corvid_core::ids::PlanId;
-
     use super::*;
 
     #[test]

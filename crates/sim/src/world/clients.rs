@@ -153,6 +153,13 @@ impl World {
 
     pub fn put_as(&mut self, item: RawItem, hash: Hash) -> Result<(), Refusal> {
         let RawItem { node: id, name, size, priority, .. } = item;
+        // The daemon reads the copy that a put repeats.
+        if let Some((_, extent)) = self.process(id).node.locate(&name)
+            && self.hosts[id].disk.is_rotten(extent.pack)
+            && !self.hosts[id].disk.can_read(&extent, false)
+        {
+            self.report_rot(id, extent.pack);
+        }
         let put = Command::Put {
             name: name.clone(),
             bytes: self.stage(id),

@@ -110,9 +110,8 @@ impl Writer<'_> {
                 };
                 let Err(error) = written else { continue };
                 match error.downcast_ref::<Error>().and_then(Error::code) {
-                    Some(Code::NotHere | Code::Damaged) => absent.push(name),
+                    Some(Code::NotHere | Code::Damaged | Code::CatchingUp) => absent.push(name),
                     Some(Code::Withdrawn) => self.report.withdrawn += 1,
-                    Some(Code::CatchingUp) => return Err(error),
                     _ if planner::is_outage(&error) => return Err(error),
                     _ => self.report.failures.push(format!("{name}: {error:#}")),
                 }
