@@ -48,6 +48,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Anti-entropy: agreeing on millions of tokens in one contact](decisions/anti-entropy.md)
 - [Auditing real processes](decisions/real-process-audit.md)
 - [Authors and read-only credentials](decisions/two-teams-on-one-fleet.md)
+- [Ballast in the swarm](decisions/ballast-in-the-swarm.md)
 - [Bulk is paced, so that tokens overtake it](decisions/bulk-is-paced.md)
 - [Bundles: a program with its dependencies](decisions/bundles.md)
 - [Bystanders hear of a flood in batches](decisions/bystanders.md)
@@ -91,6 +92,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [One file across a rollout](decisions/one-file-across-a-rollout.md)
 - [One judge for a try, and lessons that outlast a shutdown](decisions/one-judge-for-a-try.md)
 - [One ladder makes room](decisions/one-ladder.md)
+- [One passage for data that must cross a full node](decisions/the-passage.md)
 - [One table of shards, and one migration](decisions/one-migration.md)
 - [One trace says how a result stands](decisions/how-a-result-stands.md)
 - [One word for one thing](decisions/one-word-for-one-thing.md)
@@ -140,6 +142,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [The kernel reports signals](decisions/the-kernel-reports-signals.md)
 - [The machine that a task sees](decisions/a-tasks-machine.md)
 - [The main job, and the shape that it forced](decisions/main-job.md)
+- [The memory of plans](decisions/the-memory-of-plans.md)
 - [The node is a stack of layers](decisions/layers-of-the-node.md)
 - [The outlook](decisions/outlook.md)
 - [The paths that a task is given](decisions/the-outputs-name.md)
@@ -259,6 +262,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --best` refused a sound edition](bugs/best-refuses-sound-edition.md)
 - [`get --follow --latest` could end just as a revision arrived](bugs/follow-ends-as-revision-arrives.md)
 - [`get --follow` gave up on a result that was arriving](bugs/follow-gives-up-on-arriving-result.md)
+- [`get --follow` left out the doubts of earlier passes](bugs/follow-undercounts-doubts.md)
 - [`get --follow` waited for ever for a released result](bugs/follow-never-ends-after-release.md)
 - [`get --force` merged names that differ in case](bugs/get-force-merges-names-by-case.md)
 - [`get --hash` did not fetch](bugs/get-by-hash-never-fetches.md)
@@ -286,6 +290,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`put --wait` waited for ever for data that had drained](bugs/put-wait-misses-drained-data.md)
 - [`retire` takes a node for lost while its letters still come](bugs/retire-ignores-letters.md)
 - [`status` behind a chain of plans was quadratic](bugs/status-of-chained-plans-is-quadratic.md)
+- [`status` of nine million stuck tasks killed the node](bugs/status-of-stuck-plan-fills-memory.md)
 - [`tar x` fails in a task on a node that runs as root](bugs/tar-fails-under-root.md)
 - [`tasks` called an empty result full](bugs/tasks-call-empty-result-full.md)
 - [`try` made an input that the fleet leaves empty](bugs/try-remakes-empty-input.md)
@@ -358,6 +363,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A delivered result could not be read once a duplicate was accepted](bugs/delivered-result-unreadable-after-duplicate.md)
 - [A delivered result could not be read](bugs/delivered-event-not-readable.md)
 - [A delivered result on a flagged input is never announced](bugs/unconfirmed-result-unreadable-on-its-node.md)
+- [A delivery to 950 rovers froze its lander](bugs/delivery-to-many-freezes-node.md)
 - [A destroyed witness that wrote letters delays the next term by a sol](bugs/dead-writer-delays-a-term.md)
 - [A detour between two landers carried no tokens](bugs/detour-carries-no-tokens.md)
 - [A disk that came back read-only kept its rover down](bugs/failed-disk-ends-spare-store.md)
@@ -433,6 +439,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A lease on a far rover's clock began again](bugs/far-lease-clock-unheard.md)
 - [A lease on a forgotten clock revived a dead node](bugs/dead-node-heard-just-now.md)
 - [A letter from a disk that is lost reads as saved](bugs/saved-by-a-letter-from-a-lost-disk.md)
+- [A letter made a new disk look like a stranger's](bugs/spool-makes-new-disk-foreign.md)
 - [A letter that is copied out of order is refused before it is whole](bugs/holey-letter-refused-at-once.md)
 - [A library with two resolutions lost its coarse bands](bugs/classify-drops-coarse-bands.md)
 - [A limit on processes that was set above a running node went unseen](bugs/slice-limit-cuts-accepted-run.md)
@@ -442,7 +449,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A list in an input hid unread data](bugs/wait-misses-unread-behind-list.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
-- [A lone home waited again after one short contact (partly open)](bugs/lone-home-waits-after-one-contact.md)
+- [A lone home waited again after one short contact](bugs/lone-home-waits-after-one-contact.md)
 - [A lone home waited for holders that could not know of its plan](bugs/cut-off-home-waits-for-absent-holders.md)
 - [A lone lander calls released raw data reclaimable, and keeps it](bugs/lone-lander-keeps-reclaimable-data.md)
 - [A long manifest left a pass idle](bugs/long-manifest-idles-pass.md)
@@ -455,6 +462,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A mark revived an outdated acknowledgment](bugs/mark-revives-outdated-acknowledgment.md)
 - [A marked result never reached its new home](bugs/marked-result-never-reaches-home.md)
 - [A mate's result took a rover's two days](bugs/mates-result-takes-two-days.md)
+- [A merge forgot what the spare store was asked to fetch](bugs/merge-drops-fetch-requests.md)
 - [A merge left out a rotten put without a word](bugs/merge-drops-rotten-put-unlogged.md)
 - [A merge that lacked inodes was never tried again](bugs/freed-inodes-never-end-leftover.md)
 - [A mount that dropped for a moment made a rover delete sound frames](bugs/remount-deletes-unsaved-data.md)
@@ -622,6 +630,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A seal left out released frames after a wipe](bugs/wipe-after-release-seals-short.md)
 - [A seal left out what was sent before an upgrade](bugs/upgraded-wipe-seals-short.md)
 - [A seal stood without its list](bugs/refused-seal-stands-without-list.md)
+- [A seal that skipped millions of tasks killed its node](bugs/seal-that-skips-fills-memory.md)
 - [A second `distrust` ended the doubts of the first](bugs/second-distrust-ends-doubts.md)
 - [A second `get` was blocked by the first one's file](bugs/second-get-blocked-by-own-file.md)
 - [A second copy waited after its receiver was full for a moment](bugs/second-copy-waits-after-a-full-moment.md)
@@ -660,6 +669,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A start with read-only keys, and then a wipe, made a seal short](bugs/read-only-keys-seal-short.md)
 - [A store of 0.3.0 does not start the first time without a free inode](bugs/early-store-needs-free-inodes.md)
 - [A store that was bound from a readable disk was open to tasks](bugs/bound-store-open-to-tasks.md)
+- [A storm made every rover seem to have stopped](bugs/storm-makes-rovers-vanish.md)
 - [A stuck bit that passed was taken for a kind that varies by processor](bugs/passing-stuck-bit-looks-like-a-processor.md)
 - [A survey kept no checkpoint, so it never ended on a rover that sleeps](bugs/survey-keeps-no-checkpoint.md)
 - [A suspended night spends the next sol's slot-hours](bugs/suspended-night-spends-budget.md)
@@ -672,7 +682,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task failed while its sound result was crossing](bugs/known-task-fails-beside-sound-result.md)
 - [A task fails if it leaves a scratch file with the name of its output](bugs/scratch-with-outputs-name-fails-task.md)
 - [A task for an added node read `failed` where the fleet file lacked that node](bugs/task-of-added-node-reads-failed.md)
-- [A task is given up beside its saved result (open)](bugs/task-given-up-beside-saved-result.md)
 - [A task is skipped if a seal rules out the input of its priority](bugs/sealed-out-priority-skips-task.md)
 - [A task of an old, stalled plan stayed `failing` after its kind's version was raised](bugs/new-version-misses-filed-plan.md)
 - [A task read `failed` for disagreement, and a late run then settled it (open)](bugs/given-up-run-settles-failed-task.md)
@@ -692,11 +701,12 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A task waited for its second run for good after a rollback](bugs/second-run-never-comes-after-rollback.md)
 - [A task was accepted as empty if its priority came from an empty result](bugs/empty-priority-finding-empties-gather.md)
 - [A task was closed in a term, and never became final](bugs/closed-in-a-plan-unknown-to-the-proposer.md)
+- [A task was given up beside its saved result](bugs/task-given-up-beside-saved-result.md)
 - [A task's only other host never claimed it from afar](bugs/far-host-never-claims.md)
 - [A task's page cancelled another plan's task (W7)](bugs/w7-order-for-other-plan.md)
 - [A task's paths ended with its first thread](bugs/main-thread-exit-loses-paths.md)
 - [A team at its reserve refused an input of two bytes](bugs/team-at-reserve-refuses-tiny-input.md)
-- [A team beside full landers reports a runway while a plan is ahead](bugs/full-landers-put-work-off.md)
+- [A team beside full landers put work off](bugs/full-landers-put-work-off.md)
 - [A team that showed a runway left new raw data on one disk, though a mate had room](bugs/short-runway-saves-nothing.md)
 - [A team that was cut off could not evict](bugs/cut-off-team-cannot-evict.md)
 - [A team's idle panel drifted to the landers](bugs/idle-team-panel-drifts-to-landers.md)
@@ -738,8 +748,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An emulated cut could let a later message through](bugs/flaky-cut-lets-a-message-through.md)
 - [An exchange that left one side level never ended](bugs/one-sided-level-jams-link-for-good.md)
 - [An idle reader of one dataset kept all of a deleted pack on the disk](bugs/idle-reader-pins-deleted-pack.md)
-- [An input does not cross a full lander](bugs/input-does-not-cross-full-lander.md)
+- [An input did not cross a full lander](bugs/input-does-not-cross-full-lander.md)
 - [An input lost the date in its name, which was taken for a revision's tag](bugs/dated-name-loses-its-date.md)
+- [An input that came late waited behind absent ones](bugs/late-input-waits-behind-absent-ones.md)
 - [An input that was turned away stayed away](bugs/turned-away-input-is-not-offered-again.md)
 - [An interrupted `get` left its draft for good](bugs/interrupted-get-leaves-draft.md)
 - [An interrupted upgrade could not back out](bugs/interrupted-upgrade-no-way-back.md)
@@ -747,6 +758,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An older database went unnoticed just after the upgrade](bugs/older-database-unnoticed-after-upgrade.md)
 - [An open quote in a CSV file swallowed the rows below it](bugs/csv-open-quote-drops-rows.md)
 - [An order for a revised plan could be half given](bugs/revised-plans-order-half-given.md)
+- [An order for every second task killed a node at every start](bugs/cancel-of-one-band-fills-memory.md)
 - [An order for repeats counted every task that it named](bugs/repeats-order-counts-all.md)
 - [An order for the losing id of a file is not passed on](bugs/order-stays-with-losing-plan.md)
 - [An order from the console changed tasks that it had not counted (W1)](bugs/w1-order-for-uncounted-tasks.md)
@@ -791,7 +803,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [console-denies-raw-mismatch](bugs/console-denies-raw-mismatch.md)
 - [content-range-put-stores-the-rest](bugs/content-range-put-stores-the-rest.md)
 - [cp-of-hole-to-stdout-accepted-wrong](bugs/cp-of-hole-to-stdout-accepted-wrong.md)
-- [Cramped rovers pass copy tokens round while their landers are full](bugs/copy-tokens-go-round.md)
+- [Cramped rovers passed copy tokens round without end](bugs/copy-tokens-go-round.md)
 - [csv-ditto-marks-drop-rows](bugs/csv-ditto-marks-drop-rows.md)
 - [csv-long-row-drops-input](bugs/csv-long-row-drops-input.md)
 - [cut-contact-relists-all-for-good](bugs/cut-contact-relists-all-for-good.md)
@@ -800,6 +812,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [cut-off-team-waits-to-claim](bugs/cut-off-team-waits-to-claim.md)
 - [cut-transfer-never-resumes](bugs/cut-transfer-never-resumes.md)
 - [Data never left rovers whose wall clocks each restart set back](bugs/set-back-clock-stops-draining.md)
+- [Data waited for a link that had ended](bugs/data-waits-for-a-link-that-has-ended.md)
 - [data-never-crosses-a-lander](bugs/data-never-crosses-a-lander.md)
 - [Datagrams go to only one of a name's addresses](bugs/datagrams-use-only-lowest-address.md)
 - [deep-scratch-never-removed](bugs/deep-scratch-never-removed.md)
@@ -944,6 +957,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One failed write dropped all vouches](bugs/failed-write-drops-vouches.md)
 - [One faulty checker gets a steady kind said to vary](bugs/one-checker-names-a-steady-kind.md)
 - [One file on two sides of a new version was accepted twice](bugs/one-file-two-versions-two-plans.md)
+- [One held result stopped a whole `get --plan`](bugs/one-held-result-stops-get-plan.md)
 - [One lost disk turned an accepted task into a disputed one](bugs/accepted-then-disputed.md)
 - [One name that the disk refused stopped `get --plan`](bugs/long-name-stops-get-plan.md)
 - [One node's cut outputs failed a task that others could run](bugs/one-node-uses-up-all-runs.md)
@@ -1092,6 +1106,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Tasks of a version that no node runs waited for good](bugs/barred-earlier-version-waits-for-good.md)
 - [Tasks that no peer could take hid those that one could](bugs/stuck-tasks-block-handoffs.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
+- [Ten million ready tasks killed a rover at every start](bugs/ready-tasks-fill-memory.md)
 - [Tens of thousands of standbys froze a rover](bugs/repeated-put-of-many-packs-freezes-rover.md)
 - [Tests of cost failed by chance](bugs/cost-tests-fail-by-chance.md)
 - [The advice of `withdraw` hit another plan's results](bugs/withdraw-advice-hits-other-plan.md)
@@ -1108,6 +1123,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The deciding witness accepts both plans of one file](bugs/deciding-witness-accepts-both-rivals.md)
 - [The emulator announced a first pass twice](bugs/flaky-emulator-pass.md)
 - [The example alerts missed a late flag](bugs/alert-misses-late-flag.md)
+- [The feed announced a result that no read would give](bugs/feed-announces-result-behind-unread-plan.md)
+- [The feed announced a withdrawn result after a restore](bugs/feed-answers-before-catching-up.md)
 - [The feed announced a withdrawn result as final and readable](bugs/feed-announces-withdrawn-result.md)
 - [The feed counted stowed raw data as missed results](bugs/feed-counts-stowed-raw-as-missed.md)
 - [The feed dropped events in a restart, with `missed` at 0](bugs/feed-loses-events-in-restart.md)

@@ -143,7 +143,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
 | 2300750175 | A wrong result that no fault explains | The audit | Fixed |
 | 1000750159 | A default panel never gets a term | The product | Fixed |
 | 2301980049 | A task stays `failing` | The product | Fixed |
-| 2301980115 | An input waits for a link that has ended | The product | Open |
+| 2301980115 | An input waits for a link that has ended | The product | [Fixed](data-waits-for-a-link-that-has-ended.md) |
 | 3002750095 | Released data stays on rovers | The check, or a needless move | Open, as 3002900103 is |
 | 1000750102, 3002740249 | Raw data stays unsaved beside a full rover | The product | [Fixed](raw-data-crosses-a-full-rover.md) |
 | 3002751057 | No term opens in a calm of 12 hours | The product | [Fixed](dead-writer-delays-a-term.md#a-wrong-clock-had-the-same-effect) |
@@ -161,7 +161,7 @@ A model traced these at a297af90, whose nodes act as those of be076b66. None is 
   They now judge alone once all of those are retired. `the_witnesses_judge_alone_once_its_submitter_and_its_homes_are_gone` failed before.
   At first it was enough that they were gone. But a cut-off group takes its landers for gone, and failed a task whose version had only yet to reach it: see `witnesses_that_are_cut_off_with_an_older_file_do_not_fail_the_task`. At 0f3dc7a0 this seed was reported for a task without a result.
 - **2301980115.** Seen: two links have been up for four days, and their nodes still publish mean waits of 63 and 41 hours, for gaps of many days before. So a link that ended four days ago counts as the shorter way.
-  The wait ends once that link has been gone for longer than those add up to. `known_issue_a_fetch_takes_links_that_were_gone_for_days_and_are_back` is expected to fail.
+  The wait ends once that link has been gone for longer than those add up to.
   One attempt counted a gap for at most 48 hours once its link was back. That test and the seed then passed. But `saved_data_ends_on_two_disks_though_the_last_lander_is_retired`, whose links change every 60 hours,
   left a dataset on one disk in its seed 29. Why was not traced, so the change was undone: a repair matters more than a wait.
 - **3002750095.** Seen: after the only lander is destroyed, rover-5 takes a higher token for a released pack, and five seconds later moves the data to a new pack. Promise 2 then keeps that on rovers, since only relays are left. Whether the move was needed was not traced.

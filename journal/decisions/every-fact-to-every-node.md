@@ -31,6 +31,8 @@ The rules of voting keep their stricter branch for large fleets. A store of 0.7.
 At 252 nodes, sending everything cost nothing that showed. Does that hold at 1,000, where a node has sixteen basins' tokens?
 Is any agreement late, and does the share on time drop by 0.2 points? Each simulation needs about 27 GB and over a CPU-hour, and the shared machine had no processor to spare.
 
+The fallback was built later, and the same question stands for it: what does it save at 1,000 nodes?
+
 ## The figures
 
 These are **simulated**, one run each, on `corvid gen --rovers N --sols 1 --seed 71`. The new build has only this change. The 1,000 nodes ran on one machine of 24 cores and 64 GB.

@@ -15,4 +15,4 @@
 | Move on whenever a turn is fruitless | The list is gossiped for as long as any name is absent. Trials end once each name has had one. |
 | Peers say what they have | It would end the guessing, but changes the wire and grows with the stores. |
 
-**What stays slow.** Trials go through 256 names in 12 beats, which is four minutes at the slowest. A name that comes to exist after its trial, in a large group of absent ones, waits for its turn as before.
+**What stays slow.** Trials go through 256 names in 12 beats, which is four minutes at the slowest. A name that comes to exist after its trial [is sent unasked](../bugs/late-input-waits-behind-absent-ones.md) if a task reads it.

@@ -487,3 +487,29 @@ fn a_lander_without_slots_hands_a_task_on_once_its_rover_has_left() -> Outcome {
 fn the_seed_that_once_spent_a_retrial_in_minutes_ends_well() {
     Case::new(2_045_060_141).run().unwrap();
 }
+
+/// Plans are submitted ahead of their raw data, so a name's first trial mostly finds nothing.
+#[test]
+fn an_input_that_comes_late_passes_the_absent_ones_of_its_block() {
+    for absent in [2_000, 20_000] {
+        let plan = format!(
+            "[[tasks]]\nname = 't/{{i}}'\neach = {{ i = '1..{absent}' }}\nkind = 'work'\n\
+             inputs = ['own/{{i}}', 'late/{{i}}']\nruntime = '40s'\noutput_size = '1 kB'\n\
+             deadline = '2d'\nnodes = ['rover-1']"
+        );
+        let mut world = Script::new().rovers(3, "1 GB").submit("rover-1", &plan).start();
+        let [reader, between, source] = world.ids(["rover-1", "rover-2", "rover-3"]);
+        world.connect(reader, between, FAST);
+        world.connect(between, source, FAST);
+        for number in 1..=absent {
+            world.put_now(reader, &format!("own/{number}"), 2_000).unwrap();
+        }
+        world.run_for(8 * HOUR).unwrap();
+        for number in (1..=absent).step_by(absent / 10) {
+            world.put_now(source, &format!("late/{number}"), 1_000).unwrap();
+            let has_run = |world: &Simulation| world.audit().was_saved(&format!("t/{number}"));
+            assert!(world.wait_for(HOUR / 6, has_run).unwrap(), "task {number} of {absent} waits");
+        }
+        audited(world);
+    }
+}

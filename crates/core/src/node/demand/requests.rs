@@ -1,6 +1,6 @@
 //! The names that each node asks for, and the packs here that have them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -36,6 +36,8 @@ pub enum List {
     Wants,
     Pins(PageId),
     Ranked(u8),
+    /// It has no place to ask for these, and this node has worked them out.
+    Foreseen,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +69,8 @@ pub struct Requests {
 
     /// Every node's wants as last seen, and indexed by name and by the local pack that has it.
     pub seen: BTreeMap<Asker, (Vec<NameKey>, BTreeSet<PackId>)>,
+    /// For each node whose wants are full, the latest raw data here that its tasks read, with such a task.
+    pub foreseen: BTreeMap<NodeId, VecDeque<(NameKey, TaskId)>>,
     pub by_name: FxHashMap<NameKey, SmallVec<[Asker; 1]>>,
     by_pack: BTreeMap<PackId, Nodes>,
     pub newly_wanted: Vec<PackId>,

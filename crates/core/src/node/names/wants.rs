@@ -2,6 +2,7 @@
 
 mod ahead;
 mod displaced;
+mod foreseen;
 mod pinned;
 mod ranked;
 
@@ -88,7 +89,9 @@ impl NamesMut<'_> {
 
     pub fn wants_changed(&mut self, node: NodeId) {
         if let Some(wants) = self.cx.ledger.wants(node) {
+            let count = wants.value.len();
             self.note_asked(Asker { node, list: List::Wants }, wants.value.clone());
+            self.review_foreseen(node, count);
         }
     }
 
@@ -252,6 +255,7 @@ impl NamesMut<'_> {
             }
         }
         self.requests.arrived(name, pack);
+        self.foresee_wants(name, place);
     }
 
     pub fn note_turned_away(&mut self, name: NameKey, pack: TooLarge) {
