@@ -1,11 +1,13 @@
-# Bursts of loss stop long letters
+# Bursts of loss stopped long letters
 
-**Open.** It was found by reading. Parity follows the forecast or the `loss` setting, so datagrams that are lost in bursts can spoil every long letter while short ones arrive.
-The writer then repeats the same contents in letters of the same length. Nothing is lost, and a higher `loss` should get them through.
+It was found by reading, and shown only in the simulator: 320 kB of state did not cross in 12 hours.
 
-`known_issue_a_route_that_loses_every_long_letter_carries_no_long_news` shows it in the simulator: 320 kB of state do not cross in 12 hours. It has not been shown on real nodes.
+**Cause.** Parity follows the forecast or the `loss` setting, so datagrams that are lost in bursts can spoil every long letter while short ones arrive.
+The writer then repeated the same contents in letters of the same length.
 
-No fix has been tried. A likely one is to shorten letters while long ones keep getting lost. A report does not say which letters arrived, and a leaf's fate does not tell,
-since leaves are repeated several times in a round trip. So a report would have to carry the serial numbers that were read.
+**Fix.** A report names the last letters that were read. Once three are lost that are over twice as long as any that arrived, the writer makes them a quarter as long, down to 5 kB.
+Every six hours it tries twice the length. Loss that strikes all lengths alike shortens nothing for long, since a length that has arrived is always allowed.
 
-A node with a wrong wall clock also sends its datagrams outside the forecast's contacts, unless the peer has a `rate`. That is known only from reading, and has no test.
+**Test.** `a_route_that_loses_every_long_letter_carries_long_news_in_short_ones` was expected to fail before.
+
+**Cost and limits.** A few bytes in each bulletin. A restart forgets the length, and a one-way route never learns it. If a few long letters get through, the others stay as long.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Event;
-use corvid_core::io::mail::{MailEffect, MailEvent};
+use corvid_core::io::mail::{MailEffect, MailEvent, Piece};
 use corvid_link::Roster;
 use corvid_mail::{Carriers, Oracle, Outlook, PublicKey, Route, Sealer, Spool};
 use parking_lot::Mutex;
@@ -87,7 +87,9 @@ impl Office {
             desks,
             spool: jobs,
         });
-        for piece in spool.pieces() {
+        // An assembly that was cut short has moved its first pieces into the store.
+        let moved = spool.packs().map(|pack| Piece::of(pack, 0..handle.store().received_of(pack)));
+        for piece in spool.pieces().chain(moved.filter(|it| it.length > 0)) {
             office.tell(MailEvent::Spooled(piece));
         }
         tokio::spawn(spooling::run(handle.clone(), spool, queue));

@@ -91,7 +91,10 @@ async fn copy_step(mut pieces: Option<Taken>, mut incoming: Incoming) -> Copied 
 async fn copy_rest(handle: &Handle, copied: Copied) -> Copied {
     let (mut pieces, mut incoming) = copied?;
     while incoming.remaining() > 0 {
+        incoming.keep()?;
         handle.synced(incoming.written()).await?;
+        // It fails only as the node stops.
+        handle.checkpoint().await.ok();
         (pieces, incoming) = copy_step(pieces, incoming).await?;
     }
     Ok((pieces, incoming))

@@ -87,24 +87,23 @@ async fn letters_pass_as_bundles_also_after_the_agent_has_forgotten_all() {
     assert!(soon(earth.arrivals.recv()).await.unwrap().len() < 2 * MAX_LETTER_BYTES);
 }
 
-/// A known issue. Each half is taken for a letter.
 #[tokio::test]
-#[should_panic(expected = "the fragments are not joined")]
-async fn a_bundle_that_an_agent_has_cut_in_two_is_one_letter() {
-    let letter = b"a letter";
-    let [from, to] = ["ipn:2.7", "ipn:1.7"];
-    let created = CreationTimestamp::now();
-    let fragments = [0, 4].map(|offset| {
-        let builder = Builder::new(from.parse().unwrap(), to.parse().unwrap());
-        let half = &letter[offset..offset + 4];
-        let (bundle, bytes) = builder.with_payload(half.into()).build(created.clone()).unwrap();
-        let place = FragmentInfo { offset: offset as u64, total_adu_length: letter.len() as u64 };
+async fn bundles_that_an_agent_has_cut_up_are_one_letter_each() {
+    let letters = [b"a letter", b"an other"];
+    let created = [CreationTimestamp::now(), CreationTimestamp::now()];
+    // They come mixed, out of order, overlapping and repeated.
+    let parts = [(0, 4..8), (1, 0..3), (0, 4..8), (1, 6..8), (0, 0..5), (1, 2..6)];
+    let fragments = parts.map(|(number, range): (usize, std::ops::Range<usize>)| {
+        let builder = Builder::new("ipn:2.7".parse().unwrap(), "ipn:1.7".parse().unwrap());
+        let place = FragmentInfo { offset: range.start as u64, total_adu_length: 8 };
+        let builder = builder.with_payload(letters[number][range].into());
+        let (bundle, bytes) = builder.build(created[number].clone()).unwrap();
         let editor = Editor::new(&bundle, &bytes).with_fragment_info(Some(place)).ok().unwrap();
         Bytes::from(Chunk::flatten(editor.rebuild().unwrap(), &bytes))
     });
     let queue = Queue::new(Mutex::new(Some(fragments.into())));
     let mut earth = carriers_through(axum::Router::new().fallback(answer).with_state(queue)).await;
-    let arrival = soon(earth.arrivals.recv()).await.unwrap();
-    assert!(letter.starts_with(&arrival), "the first fragment cannot be read");
-    assert_eq!(arrival, letter, "the fragments are not joined");
+    for letter in letters {
+        assert_eq!(soon(earth.arrivals.recv()).await.unwrap(), letter);
+    }
 }

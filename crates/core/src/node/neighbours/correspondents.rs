@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::ration::Ration;
 use super::shipments::Shipments;
+use super::survival::Survival;
 use super::{Neighbours, Peer};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::io::mail::Allowance;
@@ -30,6 +31,8 @@ pub struct Correspondent {
     /// The rate of the pass that is on, and whether the carrier waits for a letter.
     pub bytes_per_s: Option<u64>,
     pub can_post: bool,
+    /// How long the last pass lasted.
+    pub last_pass: Millis,
     pub allowance: Allowance,
     pub serial: u64,
     /// When the last letter but one, and the last, should have left.
@@ -45,6 +48,7 @@ pub struct Correspondent {
     /// When to repeat leaves and send a bulletin, though nothing has changed.
     pub next_round: Millis,
     pub transit: Transit,
+    pub survival: Survival,
 
     /// What the latest delta was cut from.
     pub version: u64,

@@ -10,6 +10,7 @@ mod room;
 mod scans;
 mod send_queue;
 mod shipments;
+mod survival;
 mod watch;
 mod way_onward;
 mod window;

@@ -150,12 +150,15 @@ impl StorageMut<'_> {
         }
     }
 
+    /// A crash can have cut it short, and the others still count then.
     pub fn resume_piece(&mut self, piece: Piece) {
-        let gaps = self.gaps_in(piece);
-        if gaps.is_empty() {
-            self.storage.spool.ranges.remove(&piece.pack);
+        let Some(incoming) = self.storage.incoming.get(&piece.pack) else {
             return self.cx.effect(Effect::Mail(MailEffect::Unspool(piece.pack)));
+        };
+        if incoming.from.is_some() {
+            return;
         }
+        let gaps = self.gaps_in(piece.whole_grains(incoming.manifest.size(), self.cx.data_scale));
         self.note_spooled(piece.pack, gaps);
         self.assemble_if_whole(piece.pack);
     }

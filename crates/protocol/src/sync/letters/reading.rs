@@ -23,6 +23,7 @@ const LEAF_OVERHEAD: usize = 128;
 /// Past this many gaps among a start's letters, the oldest counts as read.
 const MOST_GAPS: usize = 1024;
 const MOST_REPORTED_RANGES: usize = 256;
+const MOST_REPORTED_GAPS: usize = 8;
 
 /// How far one start's deltas have been merged. It is written in the same step as their facts, so
 /// a restart keeps it and an old disk takes it back.
@@ -44,9 +45,16 @@ pub struct Report {
     early: Vec<RangeInclusive<u64>>,
     /// The last letter whose bulletin it took in. What it lacks of the letters so far is taken for lost.
     pub heard: u64,
+    /// The last letters that this start of the reader has read.
+    read: Vec<RangeInclusive<u64>>,
 }
 
 impl Report {
+    /// `None` if the letter is older than the report can tell.
+    pub fn has_read(&self, serial: u64) -> Option<bool> {
+        let is_covered = self.read.iter().any(|range| *range.start() <= serial);
+        is_covered.then(|| self.read.iter().any(|range| range.contains(&serial)))
+    }
     pub(super) fn has(&self, leaf: u64) -> bool {
         let next = self.early.partition_point(|range| *range.end() < leaf);
         leaf <= self.leaf || self.early.get(next).is_some_and(|range| range.contains(&leaf))
@@ -154,7 +162,14 @@ impl Start {
     fn report(&self) -> Report {
         let early = RangeInclusiveSet::from_iter(self.early.keys().map(|&leaf| leaf..=leaf));
         let early = early.into_iter().take(MOST_REPORTED_RANGES).collect();
-        Report { level: self.bookmark.level, leaf: self.bookmark.leaf, early, heard: self.heard }
+        let read = self.serials.iter().rev().take(MOST_REPORTED_GAPS).cloned().collect();
+        Report {
+            level: self.bookmark.level,
+            leaf: self.bookmark.leaf,
+            early,
+            heard: self.heard,
+            read,
+        }
     }
 
     fn keep(&mut self, leaf: Leaf) {

@@ -8,7 +8,9 @@ use crate::packed::Bytes;
 use crate::sync::SyncMessage;
 use crate::wire::Message;
 
-pub const LEAF_BYTES: usize = 4000;
+/// Leaves are shorter only where letters are.
+const LEAF_BYTES: usize = 4000;
+const LEAST_LEAF_BYTES: usize = 500;
 /// A chapter ends with the message that takes it past this. The reader holds it until it is whole.
 const CHAPTER_BYTES: usize = 64_000;
 /// Past this, every other mark is dropped. An earlier one can stand in for it.
@@ -33,6 +35,8 @@ pub struct Deltas {
     marks: BTreeMap<u64, Mark>,
     /// What the reader is taken to have from an earlier start.
     pub resume_point: Option<ResumePoint>,
+    /// How long a letter could be when a pass last began, if one has.
+    pub letter_bytes: Option<usize>,
 }
 
 impl Deltas {
@@ -73,14 +77,16 @@ impl Deltas {
 
     fn append(&mut self, base: u64, chapters: Vec<Vec<u8>>, mark: Mark) {
         let was_empty = self.backlog.is_empty();
+        let leaf_bytes =
+            self.letter_bytes.map_or(LEAF_BYTES, |it| (it / 2).clamp(LEAST_LEAF_BYTES, LEAF_BYTES));
         for (place, chapter) in chapters.iter().enumerate() {
             let (base, ends_edition) = ((place == 0).then_some(base), place + 1 == chapters.len());
             let inherits =
                 self.resume_point.as_ref().filter(|_| base == Some(0)).map(|it| it.delta);
             let first = self.numbered + 1;
-            self.numbered += chapter.len().div_ceil(LEAF_BYTES) as u64;
+            self.numbered += chapter.len().div_ceil(leaf_bytes) as u64;
             self.backlog_bytes += chapter.len();
-            for (number, bytes) in (first..).zip(chapter.chunks(LEAF_BYTES)) {
+            for (number, bytes) in (first..).zip(chapter.chunks(leaf_bytes)) {
                 let (last, bytes) = (self.numbered, Bytes(bytes.into()));
                 let leaf = Leaf { number, first, last, base, inherits, ends_edition, bytes };
                 self.backlog.insert(number, (leaf, u64::MAX));
@@ -106,7 +112,8 @@ impl Deltas {
 
     /// Takes the reader to have nothing, so that the next delta has everything.
     pub fn start_over(&mut self) {
-        *self = Self { numbered: self.numbered, ..Self::default() };
+        *self =
+            Self { numbered: self.numbered, letter_bytes: self.letter_bytes, ..Self::default() };
     }
 
     /// Starts over if these reports show that the reader cannot read what builds on the resume point.

@@ -15,11 +15,9 @@ fn passes_of_eleven_kilobytes_bring_a_large_item_or_many_small_ones() -> Outcome
     short_passes_bring_data(90)
 }
 
-/// A known issue. There are three times as many passes, and none holds a whole piece.
 #[test]
-#[should_panic(expected = "have not all come")]
-fn so_do_passes_of_four_kilobytes() {
-    short_passes_bring_data(30).unwrap();
+fn so_do_passes_of_four_kilobytes() -> Outcome {
+    short_passes_bring_data(30)
 }
 
 /// Each pass lasts for so many seconds, at 1 kbit/s. Together they take the same share of the time.
@@ -70,8 +68,7 @@ fn state_is_not_repeated_to_a_carrier_that_has_no_room_for_repeats() -> Outcome 
 }
 
 #[test]
-#[should_panic(expected = "the state has not crossed")]
-fn known_issue_a_route_that_loses_every_long_letter_carries_no_long_news() {
+fn a_route_that_loses_every_long_letter_carries_long_news_in_short_ones() {
     let script = Sky::default().both(0, DAY).script();
     let mut world =
         script.start_with(Options { longest_surviving_letter: 30_000, ..Options::default() });

@@ -100,6 +100,7 @@ impl TransportMut<'_> {
         }
         correspondent.latest = Some((letter.writer, letter.written, report.heard));
         correspondent.airtime_at_bulletin = correspondent.count_airtime(now);
+        correspondent.survival.hear(&report, now);
         correspondent.deltas.hear(&report);
         correspondent.deltas.check_resume_point(&bulletin.reports);
 

@@ -47,6 +47,7 @@ impl TransportMut<'_> {
         self.neighbours.contacts.meet(to, since);
         let correspondent = self.correspondent(to);
         (correspondent.next_round, correspondent.next_beacons) = (0, 0);
+        correspondent.deltas.letter_bytes = None;
         correspondent.shipments.doubt_all();
         self.review_room(to);
         true
@@ -55,6 +56,7 @@ impl TransportMut<'_> {
     pub(super) fn suspend_pass(&mut self, to: NodeId) {
         if let Some(Peer { since, .. }) = self.neighbours.passes.remove(&to) {
             self.neighbours.contacts.part(to, since..self.cx.now);
+            self.correspondent(to).last_pass = self.cx.now - since;
         }
     }
 

@@ -8,8 +8,11 @@ use crate::io::mail::{Bytes, Letter, MailEffect};
 use crate::node::neighbours::{DEPARTURE_SLACK, ENTRY_BYTES, Progress, ROUND, SHARE, Shipment};
 use crate::node::transport::TransportMut;
 use crate::sync::{Mark, SyncMessage};
-use crate::time::{SECOND, SOL};
+use crate::time::{Millis, SECOND, SOL};
 use crate::wire::Message;
+
+/// The most that is taken to be left of a pass that no forecast tells of.
+const UNKNOWN_PASS: Millis = 90 * SECOND;
 
 impl TransportMut<'_> {
     /// Call when every change of the ledger has been acted on.
@@ -28,8 +31,11 @@ impl TransportMut<'_> {
         let (now, serial) = (self.cx.now, self.correspondent(to).serial + 1);
         let (writer, written) = (self.cx.start, self.cx.mission_time());
         let mut letter = Letter { writer, serial, written, ..Letter::default() };
-        let pass = self.neighbours.contacts.links.left_and_delay(to, written);
-        let sizes = Sizes::of(rate, pass.map(|(left, _)| left), self.correspondent(to).allowance);
+        let left = self.left_of_pass(to);
+        let correspondent = self.correspondent(to);
+        let sizes = Sizes::of(rate, left, correspondent.allowance);
+        let sizes = sizes.up_to(correspondent.survival.longest());
+        correspondent.deltas.letter_bytes.get_or_insert(sizes.most as usize);
         let mut used = 0;
         self.begin_round_in_time(to, rate);
         self.cut_delta_in_time(to, rate);
@@ -70,12 +76,23 @@ impl TransportMut<'_> {
         correspondent.is_bulletin_due |= has_cargo || letter.bulletin.is_none();
         (correspondent.serial, correspondent.can_post) = (serial, false);
         correspondent.last_posted = Some(now);
+        correspondent
+            .survival
+            .note_posted(serial, used - letter.payload_bytes() * (self.cx.data_scale - 1));
         let [_, last] = correspondent.departures;
         // The carrier has asked for this letter, so the last has nearly left, whatever the rate says.
         let last = last.min(now + DEPARTURE_SLACK);
         correspondent.departures = [last, last.max(now) + used * SECOND / rate];
         correspondent.transit.note_posted(now);
         Some(letter)
+    }
+
+    /// By the forecast, or else by the last pass.
+    fn left_of_pass(&self, to: NodeId) -> Millis {
+        let foretold = self.neighbours.contacts.links.left_and_delay(to, self.cx.mission_time());
+        let lasted = self.neighbours.passes.get(&to).map_or(0, |pass| self.cx.now - pass.since);
+        let like_last = self.neighbours.correspondents[&to].last_pass.checked_sub(lasted + 1);
+        foretold.map_or(like_last.unwrap_or(UNKNOWN_PASS).min(UNKNOWN_PASS), |(left, _)| left)
     }
 
     /// Repairs losses unasked, since a report takes a round trip and may never come.

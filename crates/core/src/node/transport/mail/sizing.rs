@@ -12,8 +12,6 @@ const SLACK_BYTES: u64 = 8000;
 const MOST_CONSIGNMENT_BYTES: u64 = 64_000;
 /// Leaves would not make a consignment any shorter than this.
 const SHORT_CONSIGNMENT_BYTES: u64 = 1000;
-/// What is taken to be left of a pass that no forecast tells of.
-const UNKNOWN_PASS: Millis = 90 * SECOND;
 /// Its envelope and its parity can make a short letter so many times as long.
 const OVERHEAD: u64 = 2;
 
@@ -26,16 +24,20 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    pub fn of(bytes_per_s: u64, left_of_pass: Option<Millis>, allowance: Allowance) -> Self {
+    pub fn of(bytes_per_s: u64, left_of_pass: Millis, allowance: Allowance) -> Self {
         let timely = bytes_per_s.saturating_mul(LETTER_SECONDS);
         let mut wanted = timely.clamp(LEAST_WANTED_BYTES, MOST_WANTED_BYTES);
         let mut most = allowance.letter_bytes.saturating_sub(SLACK_BYTES);
         if timely < wanted {
-            let left = left_of_pass.unwrap_or(UNKNOWN_PASS) / SECOND;
+            let left = left_of_pass / SECOND;
             let in_pass = (left.saturating_mul(bytes_per_s) / OVERHEAD).max(1);
             (wanted, most) = (wanted.min(in_pass), most.min(in_pass));
         }
         Self { wanted, most }
+    }
+
+    pub fn up_to(self, stored: u64) -> Self {
+        Self { most: self.most.min(stored), ..self }
     }
 
     /// An empty letter takes anything, since a pass can last longer than was foretold.
