@@ -14,7 +14,6 @@ from any earlier start that a peer tells an empty store of, or from a reading of
 A start whose store has a lower number knows of the loss. `so_does_one_after_a_restore_that_no_other_node_can_tell_from_a_restart` was an expected failure. It costs 32 bytes for each letter that follows a new hold.
 Waiting after every start was weighed: a node that is off each night would then never sign.
 
-**What is left.** A letter that is later than the `silence`, and a recent snapshot that takes `keys/` back too, both by the argument above. And a plan has no such number, so one that was submitted since a recent backup is not covered.
-That could be fixed by numbering plans as holds, which was not tried. `so_does_a_plan_after_such_a_restore` is expected to fail.
+**What is left.** A letter that is later than the `silence`, and a recent snapshot that takes `keys/` back too, both by the argument above. Plans were not covered until they were [numbered as holds](../decisions/a-backlog-is-sifted.md) too. `so_does_a_plan_after_such_a_restore` was an expected failure.
 
 **Cost.** For 48 hours after such a loss, by default, no other node's sweep ends. Released data then goes only for room, and a seal after a second loss, or the finding that a name is lost, waits that long.

@@ -9,4 +9,8 @@ Pieces that were set apart to be joined had a name that a start took for litter,
 
 **Tests.** [The script](../../tests/bugs/kill-loses-spooled-pieces/README), and `so_do_those_that_were_yet_to_be_read` in crates/mail/tests/mail/spool.rs.
 
+The script's 120 MB took 274 and 156 MB of letters before, and take 122 MB.
+
+**Wrong guess.** Noting the progress was not enough, since no commit came in the moment that joining takes. Each step now waits for one.
+
 **What is left.** A kill between the reading of the last piece and the next commit still has the pack sent again. So does a piece that a power cut has garbled.

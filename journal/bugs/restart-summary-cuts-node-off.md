@@ -24,8 +24,9 @@ In a large fleet, each growth of a scope also sent all of it again, which is 800
 **Tests.** `so_do_nodes_on_a_far_link`, `nodes_of_a_large_fleet_agree_in_one_thin_contact_after_a_restart` and `a_scope_of_many_plans_crosses_once_in_a_contact_however_often_it_grows`. All failed before.
 The first now names a round trip of 10 seconds, since the driver reports one.
 
-**What is left.** Narrowing strikes out only what is equal. What really differs is still listed whole, so a node that lacks some 200,000 shards needs one longer contact.
-By arithmetic, so does one that lacks 30,000 of 300,000, since few slices are then equal. `thin_contacts_bring_a_new_node_some_plans_however_many_it_lacks` is expected to fail.
-By reading, a scope also still crosses whole once in each contact, at 8 bytes a plan.
+**What that left.** Narrowing strikes out only what is equal. What really differed was still listed whole, so a node that lacked some 200,000 shards, or 30,000 of 300,000, never caught up in short contacts.
+
+**Third fix.** Such a backlog is [sifted](../decisions/a-backlog-is-sifted.md). The tests of crates/protocol/src/sync/tests/behind.rs failed before, and go to ten times those sizes on a link and limits that are scaled down.
+[A script](../../tests/bugs/far-behind-never-catches-up/README) shows it on real nodes: two rovers that lack 216,000 shards, one of them wiped, gained none in a contact before, and now catch up in two. A cancel takes under 10 s.
 
 **Wrong guess.** The first form of that test gave all plans the same bytes. Their digests then compressed to nothing, and 300,000 fitted in one contact.

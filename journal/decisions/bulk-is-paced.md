@@ -24,8 +24,8 @@ A ping and its answer for each 160 kB of bulk. Bulk moves at most 320 kB a round
 Bulk that has changed on both sides [crosses both ways](../bugs/compared-bulk-blocks-tokens.md).
 A long manifest is encoded again for each piece or two.
 
-## What is left
+## What came later
 
-- Headers of new plans still go before known tokens, so [30,000 of them](../bugs/new-plans-block-known-tokens.md) break promise 5.
-- [A list of 200,000 shards](../bugs/restart-summary-cuts-node-off.md) must still cross whole.
-- Requests, retirements and standing orders wait behind bulk, as they did.
+New plans [are paced too](../bugs/plans-in-a-row-block-tokens.md), and a long first exchange is [sifted](a-backlog-is-sifted.md).
+
+Requests, retirements and standing orders still wait behind bulk. By reading, that breaks no promise. None is a token, and the node that is given a standing order writes it into the tokens of the repeats that it knows.

@@ -16,7 +16,8 @@ A tester that is a model found the cancel. A seal, an unpin and a retirement ove
 **The rule.** While some node's first number is ahead of its last, no further pack becomes reclaimable. Those that were already stay so: no order of that node let them go, and the keeper needs some room.
 The wait ends when the last number comes, the fleet has missed that node for a `silence`, or a `silence` has passed. A node that finds its own numbers apart has lost its disk, and closes the gap.
 
-The first shard goes with the answer to a session's opening, before the two sides have chosen who sends what. Pushes begin at that moment, and a cancel that is given during the contact would get ahead of it.
+The first shard goes with the first facts of a session, whoever is chosen to send it. Pushes begin before that choice, and a cancel that is given during the contact would get ahead of it.
+[New plans](a-backlog-is-sifted.md) are announced too.
 
 **Cost.** Two shards of a few bytes for each node that has ever given a hold. During a gap, a full keeper gains no room from new releases, and one that restarts has none from old ones.
 It may then refuse data, as it already does while a plan's definition is missing.

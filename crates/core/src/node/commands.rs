@@ -4,7 +4,7 @@ use super::Node;
 use crate::io::{Command, Order, Refusal, Reply, Sealing};
 use crate::time::Millis;
 
-/// A plan does too, but its header announces it.
+/// A plan does too, and is announced as it is launched.
 fn holds_data_back(command: &Command) -> bool {
     let is_retry = |order: &Order| matches!(order, Order::Retry);
     match command {
@@ -21,7 +21,7 @@ impl Node {
         let is_hold = holds_data_back(&command);
         let outcome = self.obey(command);
         if is_hold && outcome.is_ok() {
-            self.storage_mut().announce_hold();
+            self.cx.announce_hold();
         }
         // A put can delete copies, and be refused all the same.
         self.settle();

@@ -211,6 +211,9 @@ impl<T> Barrier<T> {
                 SyncMessage::Compared
                 | SyncMessage::Pull(_)
                 | SyncMessage::Sweeps(_)
+                | SyncMessage::Sift { .. }
+                | SyncMessage::Served
+                | SyncMessage::Sifted
                 | SyncMessage::Ping
                 | SyncMessage::Pong,
             ) => 0,

@@ -9,7 +9,10 @@
 //!
 //! A line is dropped only if the other side has it too, so no fact is kept from either side.
 
+use rustc_hash::FxHashSet;
+
 use super::listing::{ShortDigest, shorten};
+use super::sieve::is_tokens;
 use crate::ledger::cabinet::Stubs;
 use crate::ledger::dossier::{Sums, mix};
 use crate::ledger::{Ledger, ShardKey};
@@ -21,6 +24,9 @@ const MOST_ROUNDS: u8 = 4;
 const LINES_A_SLICE: usize = 64;
 /// A round has this many times the slices of the last, if most of those differed.
 const FINER: usize = 4;
+/// A small plan's shards take about 60 bytes each, a run one or two, and a filed batch about 500.
+const RUNS_A_LINE: usize = 32;
+const LINES_A_DOSSIER: usize = 8;
 
 /// One side's changed shards, sorted, each with its digest.
 #[derive(Debug, Default)]
@@ -34,6 +40,9 @@ pub struct Narrowing {
     is_whole: bool,
     /// What is left of all that, from the first round on.
     compared: Vec<Sums>,
+    is_prepared: bool,
+    /// The last round left one slice in so many, or fewer.
+    pub gain: Option<usize>,
     round: u8,
     /// How many slices the next round needs at least, or the one under way has.
     slices: usize,
@@ -60,6 +69,43 @@ impl Narrowing {
         self.lines.len() + self.stubs.iter().len() + self.earlier.len()
     }
 
+    /// Or that of all that is compared, once that is known. It bounds what the peer would send unseen.
+    pub fn len_of_all(&self) -> usize {
+        self.len().max(self.compared.len())
+    }
+
+    /// Whether its shards take more of a link than so many lines of small plans.
+    pub fn outweighs(&self, lines: usize, had: u64, ledger: &Ledger) -> bool {
+        let weigh = |runs_of: &dyn Fn(ShardKey) -> usize| {
+            let weight = |&(key, _): &(ShardKey, u64)| match is_tokens(key) {
+                true if ledger.is_filed(key) => LINES_A_DOSSIER,
+                true => 1 + runs_of(key) / RUNS_A_LINE,
+                false => 1,
+            };
+            self.lines.iter().map(weight).sum::<usize>() + self.stubs.iter().len() * LINES_A_DOSSIER
+        };
+        self.lines.len() + self.stubs.iter().len() > lines
+            || weigh(&|key| ledger.shard(key).map_or(0, |it| it.run_count())) > lines
+                && weigh(&|key| ledger.shard_since(key, had).map_or(0, |it| it.run_count())) > lines
+    }
+
+    /// Leaves only the tokens that have these [places](Sums::place), before any round.
+    pub fn keep_tokens(&mut self, ledger: &Ledger, places: &FxHashSet<u64>) {
+        let reduce = |it: &mut Self| {
+            it.retain(|sums| places.contains(&sums.place));
+            it.spell_out(ledger);
+            for lines in [&mut it.lines, &mut it.earlier] {
+                lines.retain(|&(key, _)| is_tokens(key));
+            }
+            it.sums()
+        };
+        let own = reduce(self);
+        self.compared = if self.is_whole { own } else { reduce(&mut Self::since(0, ledger)) };
+        // The contact has spent some round trips by now, so there are fewer and finer rounds.
+        (self.slices, self.round) = (FINER * self.compared.len() / LINES_A_SLICE, 1);
+        self.is_prepared = true;
+    }
+
     fn sums(&self) -> Vec<Sums> {
         let lines = self.lines.iter().chain(&self.earlier);
         let lines = lines.map(|&(key, digest)| Sums::of_line(key, digest));
@@ -68,7 +114,7 @@ impl Narrowing {
 
     /// Call before each round.
     pub fn prepare(&mut self, ledger: &Ledger) -> &mut Self {
-        if self.round == 0 {
+        if !std::mem::replace(&mut self.is_prepared, true) {
             self.compared = match self.is_whole {
                 true => self.sums(),
                 false => Self::since(0, ledger).sums(),
@@ -91,11 +137,11 @@ impl Narrowing {
         lines.into_iter().map(|(key, _)| key).collect()
     }
 
-    /// The digests for another round, unless the list is now the cheaper thing to send.
-    pub fn ask(&mut self, limits: &SizeLimits) -> Option<Vec<ShortDigest>> {
+    /// The digests for another round, unless a list of so many lines is now the cheaper thing to send.
+    pub fn ask(&mut self, lines: usize, limits: &SizeLimits) -> Option<Vec<ShortDigest>> {
         let most = 2 * limits.message_keys;
         self.slices = self.slices.clamp(most.div_ceil(32), most);
-        (self.round < MOST_ROUNDS && self.slices < self.len()).then(|| self.cut())
+        (self.round < MOST_ROUNDS && self.slices < lines).then(|| self.cut())
     }
 
     /// Compares the peer's digests with its own, and gives a bit for each slice that is equal.
@@ -116,7 +162,16 @@ impl Narrowing {
         let is_equal =
             |slice: usize| equal.get(slice / 8).is_some_and(|it| (it >> (slice % 8)) & 1 == 1);
         let slice_of = self.slicer();
-        let stays = |sums: Sums| !is_equal(slice_of(sums));
+        self.retain(|sums| !is_equal(slice_of(sums)));
+        let struck = (0..self.slices).filter(|&slice| is_equal(slice)).count();
+        self.gain = Some(self.slices / (self.slices - struck).max(1));
+        if 2 * struck < self.slices {
+            self.slices *= FINER;
+        }
+        self.round += 1;
+    }
+
+    fn retain(&mut self, stays: impl Fn(Sums) -> bool) {
         for lines in [&mut self.lines, &mut self.earlier] {
             lines.retain(|&(key, digest)| stays(Sums::of_line(key, digest)));
             lines.shrink_to_fit();
@@ -124,10 +179,6 @@ impl Narrowing {
         self.stubs.retain(|stub| stays(stub.sums));
         self.compared.retain(|&sums| stays(sums));
         self.compared.shrink_to_fit();
-        if 2 * (0..self.slices).filter(|&slice| is_equal(slice)).count() < self.slices {
-            self.slices *= FINER;
-        }
-        self.round += 1;
     }
 
     /// Gives each line its slice in this round.

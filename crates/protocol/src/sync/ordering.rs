@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::ids::PlanId;
+use crate::ledger::dossier::DossierId;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::shard::Rank;
 use crate::ledger::task::{Orders, TaskCell};
@@ -39,4 +41,16 @@ pub fn arrange(shards: &mut Vec<(ShardKey, Shard)>, cancels: Vec<(ShardKey, Shar
         |key: ShardKey| key.rank() < Rank::Definition || matches!(key, ShardKey::Header(_));
     let at = shards.iter().take_while(|(key, _)| is_earlier(*key)).count();
     shards.splice(at..at, cancels);
+}
+
+/// Sorts a backlog so that a cut leaves every plan but one whole or unheard of. A definition follows its tokens.
+pub fn arrange_by_plan(shards: &mut [(ShardKey, Shard)]) {
+    shards.sort_by_key(|&(key, _)| {
+        (key.rank() == Rank::Last, plan_of(key), matches!(key, ShardKey::Part(..)), key)
+    });
+}
+
+/// The plan in whose dossiers the shard is filed.
+pub fn plan_of(key: ShardKey) -> Option<PlanId> {
+    Some(DossierId::of(key)?.batch()?.plan)
 }

@@ -1,12 +1,13 @@
-//! Sends all but token state a window at a time, since a link is one queue and tokens must not wait in it.
+//! Sends all but the tokens that a peer may know a window at a time, since a link is one queue and those must not wait in it.
 //!
-//! Only what a first exchange sends first can overtake here. So a peer gets facts in no order that a cut
-//! contact could not bring, and is not told that it is level until it has the rest.
+//! Tokens overtake new plans, and both overtake the other *bulk*. The peer is not told that it is level until it has all.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use super::parcel::Gauge;
+use super::sieve::is_tokens;
 use super::{Parcel, SyncMessage, ordering, parts};
-use crate::ledger::shard::Rank;
+use crate::ledger::shard::{KEY_BYTES, Rank};
 use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::limits::SizeLimits;
 
@@ -18,6 +19,8 @@ pub struct Pacer {
     limits: SizeLimits,
     /// A window would take a round trip, which can be most of the contact.
     pub is_far: bool,
+    /// New plans, and what a [sieve](super::sieve) has found, each with its bytes. It may have one ping more.
+    backlog: VecDeque<(SyncMessage, usize)>,
     waiting: VecDeque<SyncMessage>,
     /// The bulk that has been sent since the last ping.
     unpinged_bytes: usize,
@@ -25,7 +28,7 @@ pub struct Pacer {
 }
 
 pub fn is_bulk(key: ShardKey) -> bool {
-    key.rank() > Rank::Definition && !matches!(key, ShardKey::Tasks(_) | ShardKey::Packs(_))
+    key.rank() > Rank::Definition && !is_tokens(key)
 }
 
 fn bulk_bytes(shards: &[(ShardKey, Shard)]) -> usize {
@@ -34,7 +37,68 @@ fn bulk_bytes(shards: &[(ShardKey, Shard)]) -> usize {
 
 impl Pacer {
     pub fn new(limits: SizeLimits) -> Self {
-        Self { limits, is_far: false, waiting: VecDeque::new(), unpinged_bytes: 0, unanswered: 0 }
+        let (backlog, waiting) = Default::default();
+        Self { limits, is_far: false, backlog, waiting, unpinged_bytes: 0, unanswered: 0 }
+    }
+
+    /// Like [`Self::send_facts`], but definitions, and the plans whose headers are among the `news`, wait if many are on their way.
+    pub fn send_news(
+        &mut self,
+        ledger: &Ledger,
+        mut news: Vec<(ShardKey, Shard)>,
+        level: Option<u64>,
+        send: &mut impl FnMut(SyncMessage),
+    ) {
+        let plans = BTreeSet::from_iter(news.iter().filter_map(|(key, _)| match key {
+            ShardKey::Header(plan) => Some(*plan),
+            _ => None,
+        }));
+        let is_new = |key: ShardKey| {
+            key.rank() == Rank::Definition
+                || ordering::plan_of(key).is_some_and(|it| plans.contains(&it))
+        };
+        let mut gauge = Gauge::default();
+        for (_, shard) in news.iter().filter(|(key, _)| is_new(*key)) {
+            match shard {
+                Shard::Part(part) if part.0.len() > self.limits.unasked_bytes => {
+                    gauge.bytes += KEY_BYTES
+                }
+                _ => gauge.add(shard),
+            }
+        }
+        if self.unanswered > WINDOW
+            || !self.backlog.is_empty()
+            || gauge.bytes > self.limits.parcel_bytes
+        {
+            self.queue_backlog(news.extract_if(.., |(key, _)| is_new(*key)).collect());
+        } else {
+            self.unpinged_bytes += gauge.bytes;
+        }
+        self.send_facts(ledger, news, level, send);
+    }
+
+    /// Sends shards of which the peer knows nothing, or nothing that is urgent.
+    pub fn send_backlog(
+        &mut self,
+        shards: Vec<(ShardKey, Shard)>,
+        send: &mut impl FnMut(SyncMessage),
+    ) {
+        self.queue_backlog(shards);
+        self.send_waiting(send);
+    }
+
+    fn queue_backlog(&mut self, mut shards: Vec<(ShardKey, Shard)>) {
+        let SizeLimits { unasked_bytes, message_keys, parcel_bytes, .. } = self.limits;
+        let long = shards.extract_if(.., |it| parts::is_long(it, unasked_bytes));
+        let long = Vec::from_iter(long.map(|(key, _)| key));
+        ordering::arrange_by_plan(&mut shards);
+        for parcel in Parcel::cut_at(shards, parcel_bytes) {
+            let bytes = Gauge::of(parcel.shards());
+            self.backlog.push_back((SyncMessage::Facts { parcel, level: None }, bytes));
+        }
+        for keys in long.chunks(message_keys) {
+            self.backlog.push_back((SyncMessage::Stock(keys.into()), keys.len() * KEY_BYTES));
+        }
     }
 
     /// Sends shards, but only word of parts if they are large. `level` goes with the last message.
@@ -53,11 +117,12 @@ impl Pacer {
         // A contact that is cut between parcels must not leave tokens without their definition, nor
         // findings without their tasks.
         ordering::arrange(&mut shards, cancels);
-        if !self.is_open() || !self.waiting.is_empty() || bulk_bytes(&shards) > parcel_bytes {
+        if !self.is_idle() || bulk_bytes(&shards) > parcel_bytes {
             let tokens = Vec::from_iter(shards.extract_if(.., |(key, _)| !is_bulk(*key)));
             for parcel in Parcel::cut_at(tokens, parcel_bytes) {
                 send(SyncMessage::Facts { parcel, level: None });
             }
+            self.ping_if_due(send);
             self.queue(shards, level);
             return self.send_waiting(send);
         }
@@ -69,7 +134,7 @@ impl Pacer {
 
     /// Sends it once all facts that came before it have gone.
     pub fn send_in_turn(&mut self, message: SyncMessage, send: &mut impl FnMut(SyncMessage)) {
-        match self.waiting.is_empty() {
+        match self.backlog.is_empty() && self.waiting.is_empty() {
             true => send(message),
             false => self.waiting.push_back(message),
         }
@@ -90,12 +155,20 @@ impl Pacer {
         }
     }
 
-    fn is_open(&self) -> bool {
-        self.unanswered < WINDOW
+    /// Whether more would leave at once.
+    pub fn is_idle(&self) -> bool {
+        self.unanswered < WINDOW && self.backlog.is_empty() && self.waiting.is_empty()
     }
 
     fn send_waiting(&mut self, send: &mut impl FnMut(SyncMessage)) {
-        while self.is_open()
+        while self.unanswered <= WINDOW
+            && let Some((message, bytes)) = self.backlog.pop_front()
+        {
+            self.unpinged_bytes += bytes;
+            send(message);
+            self.ping_if_due(send);
+        }
+        while self.unanswered < WINDOW
             && let Some(message) = self.waiting.pop_front()
         {
             self.send_counted(message, send);
@@ -107,6 +180,10 @@ impl Pacer {
             self.unpinged_bytes += bulk_bytes(parcel.shards());
         }
         send(message);
+        self.ping_if_due(send);
+    }
+
+    fn ping_if_due(&mut self, send: &mut impl FnMut(SyncMessage)) {
         if self.unpinged_bytes >= self.limits.parcel_bytes && !self.is_far {
             (self.unpinged_bytes, self.unanswered) = (0, self.unanswered + 1);
             send(SyncMessage::Ping);

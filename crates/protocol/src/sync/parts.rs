@@ -55,6 +55,11 @@ pub fn withhold_bulky(
     shards.extract_if(.., is_bulky).map(|(key, _)| key).collect()
 }
 
+/// Whether it is pulled even from a backlog. A pull for each of many short files would leave the link idle.
+pub fn is_long((key, shard): &(ShardKey, Shard), unasked_bytes: usize) -> bool {
+    matches!(shard, Shard::Part(part) if whole(*key) != *key || part.0.len() > unasked_bytes / WINDOW)
+}
+
 /// The parts that one peer has.
 #[derive(Debug, Default)]
 pub struct Pulls {
@@ -99,6 +104,10 @@ impl Pulls {
     /// The part that an answer is for.
     pub fn answered(&mut self) -> Option<ShardKey> {
         self.coming.pop_front()
+    }
+
+    pub fn len(&self) -> usize {
+        self.unplaced.len() + self.stocked.len()
     }
 
     pub fn is_done(&self) -> bool {

@@ -1,5 +1,7 @@
 //! One peer's side of the exchange, from the first listing to steady pushes.
 
+mod sifting;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::iter::repeat;
@@ -9,6 +11,7 @@ use super::listing::{Choice, Listing, send_summary, summarise};
 use super::narrowing::Narrowing;
 use super::pacing::Pacer;
 use super::parts::Pulls;
+use super::sieve::Sieve;
 use super::sweeps::SweepSet;
 use super::withheld::Withheld;
 use super::{Parcel, SyncMessage};
@@ -23,11 +26,13 @@ const LINES_A_MILLI: u64 = 2;
 
 #[derive(Debug)]
 pub struct Session {
+    me: StartId,
     peer: NodeId,
     limits: SizeLimits,
     /// The peer's, once it has opened its side.
     pub start: Option<StartId>,
     stage: Stage,
+    scope: Scope,
     /// `None` on a near link.
     round_trip: Option<Millis>,
     pacer: Pacer,
@@ -41,6 +46,8 @@ pub struct Session {
     pub skipped_from: Option<usize>,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
+    /// What must precede all other facts. It goes with the first of those, which may be a push.
+    first: Vec<(ShardKey, Shard)>,
     withheld: Withheld,
     /// The peer's version of which this node has everything but `pulls`.
     pub level: Option<u64>,
@@ -49,6 +56,16 @@ pub struct Session {
     swept: SweepSet,
     /// Those of the peer's that this node has yet to sign.
     pub unsigned: SweepSet,
+}
+
+/// What the exchange that is under way covers.
+#[derive(Debug)]
+enum Scope {
+    All,
+    /// Either side had too much for that.
+    KnownTokens(Box<Sieve>),
+    /// All that the sieve has left.
+    Rest,
 }
 
 #[derive(Debug)]
@@ -60,18 +77,25 @@ enum Stage {
     AwaitingChoices(Vec<Listing>),
     /// With the shards to send once the peer's comparisons are answered.
     Answering(Vec<ShardKey>),
+    AwaitingTokens {
+        /// It has sent its own filter.
+        has_told: bool,
+    },
+    Sifting,
     /// The peer has been sent everything.
     Pushing,
 }
 
 impl Session {
-    pub fn new(peer: NodeId, limits: SizeLimits) -> Self {
+    pub fn new(me: StartId, peer: NodeId, limits: SizeLimits) -> Self {
         let (stage, pulls) = (Stage::AwaitingOpen, Pulls::default());
         Self {
+            me,
             peer,
             limits,
             start: None,
             stage,
+            scope: Scope::All,
             round_trip: None,
             pacer: Pacer::new(limits),
             known: Known::default(),
@@ -79,6 +103,7 @@ impl Session {
             heard: Vec::new(),
             skipped_from: None,
             listed: 0,
+            first: Vec::new(),
             withheld: Withheld::default(),
             level: None,
             pulls,
@@ -127,12 +152,8 @@ impl Session {
             self.withheld.take_from(&mut news);
         }
         if !news.is_empty() {
-            self.pacer.send_facts(
-                ledger,
-                news,
-                self.is_pushing().then_some(ledger.version()),
-                send,
-            );
+            let news = self.led(news);
+            self.pacer.send_news(ledger, news, self.is_pushing().then_some(ledger.version()), send);
         }
     }
 
@@ -155,7 +176,6 @@ impl Session {
     /// A message that is out of turn is ignored.
     pub fn receive(
         &mut self,
-        me: StartId,
         ledger: &mut Ledger,
         message: SyncMessage,
         send: &mut impl FnMut(SyncMessage),
@@ -163,24 +183,14 @@ impl Session {
         let source = Some(self.peer);
         match (message, &mut self.stage) {
             (SyncMessage::Open { start, level_with }, Stage::AwaitingOpen) => {
-                let since = level_with.filter(|(start, _)| *start == me);
-                let since = since.map_or(0, |(_, version)| version);
-                let mut mine = Narrowing::since(since, ledger);
-                self.known = Known::new(since);
-                (self.start, self.listed) = (Some(start), ledger.version());
-                // Pushes begin now, so these cannot wait for the peer's choice.
+                let since = level_with.filter(|(start, _)| *start == self.me);
+                self.known = Known::new(since.map_or(0, |(_, version)| version));
+                self.start = Some(start);
+                let mine = self.list(ledger);
                 let keys = mine.lines.iter().map(|&(key, _)| key);
-                let first = Vec::from_iter(keys.clone().filter(|key| key.rank() == Rank::First));
-                self.pacer.send_facts(ledger, shards_of(ledger, &first), None, send);
-                self.withheld.keep(ledger, keys);
-                self.stage = if me.node < self.peer {
-                    if let Some(earlier) = self.relist_from.filter(|_| since > 0) {
-                        mine.go_back_to(earlier, ledger);
-                    }
-                    self.narrow_or_list(ledger, mine, send)
-                } else {
-                    Stage::AwaitingSummary(mine, Vec::new())
-                };
+                let first = Vec::from_iter(keys.filter(|key| key.rank() == Rank::First));
+                self.first = shards_of(ledger, &first);
+                self.begin(ledger, mine, send);
             }
             (SyncMessage::Slices(theirs), Stage::AwaitingSummary(mine, _)) => {
                 send(SyncMessage::EqualSlices(mine.prepare(ledger).answer(&theirs)))
@@ -196,6 +206,10 @@ impl Session {
             }
             (SyncMessage::Summary(last), Stage::AwaitingSummary(mine, theirs)) => {
                 theirs.extend(last);
+                let (mut mine, theirs) = (std::mem::take(mine), std::mem::take(theirs));
+                if self.is_too_much(ledger, &mine) && self.round_trip.is_none() {
+                    return send(SyncMessage::TooMuch);
+                }
                 self.withheld.keep(ledger, mine.spell_out(ledger));
                 let mine = &mine.lines;
                 let mut duties: BTreeMap<_, _> =
@@ -215,12 +229,22 @@ impl Session {
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
+                let answer = self.led(answer);
                 self.pacer.send_facts(ledger, answer, None, send);
                 self.merge(ledger, &parcel);
+            }
+            (SyncMessage::Compared, Stage::Answering(owed))
+                if matches!(self.scope, Scope::KnownTokens(_)) =>
+            {
+                let shards =
+                    [std::mem::take(&mut self.first), self.known.news(ledger, owed)].concat();
+                self.pacer.send_facts(ledger, shards, None, send);
+                self.stage = Stage::Sifting;
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
                 let shards = self.known.news(ledger, owed).into_iter().chain(last).collect();
+                let shards = self.led(shards);
                 self.pacer.send_facts(ledger, shards, Some(self.listed), send);
                 self.stage = Stage::Pushing;
             }
@@ -245,19 +269,46 @@ impl Session {
             }
             (SyncMessage::Ping, _) => send(SyncMessage::Pong),
             (SyncMessage::Pong, _) => self.pacer.hear_pong(send),
-            _ => {}
+            (message, _) => self.receive_for_sieve(ledger, message, send),
         }
     }
 
-    /// A list of no more lines is not worth a round of narrowing.
-    fn longest_plain_list(&self) -> usize {
-        let short = 2 * self.limits.message_keys;
-        match self.round_trip {
-            Some(time) => short.max(time.saturating_mul(LINES_A_MILLI) as usize),
-            // The list is then of everything, and nearly all of that is equal.
-            None if self.known.had == 0 => 0,
-            None => short,
+    /// Puts what must go first ahead of these, if there are any.
+    fn led(&mut self, mut shards: Vec<(ShardKey, Shard)>) -> Vec<(ShardKey, Shard)> {
+        if !shards.is_empty() {
+            shards.splice(..0, std::mem::take(&mut self.first));
         }
+        shards
+    }
+
+    fn is_lower(&self) -> bool {
+        self.me.node < self.peer
+    }
+
+    /// What the peer may lack now. Later changes are pushed.
+    fn list(&mut self, ledger: &Ledger) -> Narrowing {
+        let since = self.known.had;
+        let mut mine = Narrowing::since(since, ledger);
+        (self.known, self.listed) = (Known::new(since), ledger.version());
+        self.withheld = Withheld::default();
+        self.withheld.keep(ledger, mine.lines.iter().map(|&(key, _)| key));
+        if let Some(earlier) = self.relist_from.filter(|_| since > 0 && self.is_lower()) {
+            mine.go_back_to(earlier, ledger);
+        }
+        mine
+    }
+
+    fn begin(&mut self, ledger: &Ledger, mine: Narrowing, send: &mut impl FnMut(SyncMessage)) {
+        self.stage = match self.is_lower() {
+            true => self.narrow_or_list(ledger, mine, send),
+            false => Stage::AwaitingSummary(mine, Vec::new()),
+        };
+    }
+
+    /// A list of no more lines crosses in a few seconds, or in a round trip.
+    fn longest_short_list(&self) -> usize {
+        let in_round_trip = self.round_trip.map_or(0, |time| time.saturating_mul(LINES_A_MILLI));
+        (2 * self.limits.message_keys).max(in_round_trip as usize)
     }
 
     fn narrow_or_list(
@@ -266,11 +317,24 @@ impl Session {
         mut mine: Narrowing,
         send: &mut impl FnMut(SyncMessage),
     ) -> Stage {
-        if mine.len() > self.longest_plain_list()
-            && let Some(digests) = mine.prepare(ledger).ask(&self.limits)
+        let is_first = matches!(self.scope, Scope::All);
+        if !is_first {
+            mine.prepare(ledger);
+        }
+        let lines = if is_first { mine.len() } else { mine.len_of_all() };
+        // A list of everything is mostly of what is equal.
+        let is_of_all = self.round_trip.is_none() && (self.known.had == 0 || !is_first);
+        if (is_of_all || lines > self.longest_short_list())
+            && self.is_worth_narrowing(ledger, &mine)
+            && let Some(digests) = mine.prepare(ledger).ask(lines, &self.limits)
         {
             send(SyncMessage::Slices(digests));
             return Stage::AwaitingEqualSlices(mine);
+        } else if self.is_too_much(ledger, &mine) {
+            return self.open_sieve(ledger, send);
+        } else if self.has_too_many_tokens(lines) {
+            send(SyncMessage::TooMuch);
+            mine = Narrowing::default();
         }
         self.withheld.keep(ledger, mine.spell_out(ledger));
         let lines = self.known.relist(ledger, mine.lines, mine.earlier);
@@ -301,8 +365,10 @@ impl Session {
             }
         }
         let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
-        self.pacer.send_facts(ledger, self.known.news(ledger, &headers), None, send);
-        for parcel in Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes) {
+        let [headers, compared] =
+            [headers, compared].map(|keys| self.led(self.known.news(ledger, &keys)));
+        self.pacer.send_facts(ledger, headers, None, send);
+        for parcel in Parcel::cut_at(compared, self.limits.parcel_bytes) {
             send(SyncMessage::Compare(parcel));
         }
         send(SyncMessage::Compared);

@@ -1,5 +1,6 @@
 //! Ledgers that meet and part at random, with every message passed through the wire format.
 
+mod behind;
 mod bulk;
 
 use std::collections::VecDeque;
@@ -246,10 +247,12 @@ proptest! {
 
     /// The reference is one ledger that is given every fact directly.
     #[test]
-    fn all_end_with_every_fact_however_links_come_and_go(steps in steps(), is_narrow: bool) {
+    fn all_end_with_every_fact_however_links_come_and_go(steps in steps(), is_narrow: bool, has_short_lists: bool) {
         let parcel_bytes = if is_narrow { 1_000 } else { SizeLimits::REAL.parcel_bytes };
+        let message_keys = if has_short_lists { 2 } else { SizeLimits::REAL.message_keys };
+        let limits = SizeLimits { parcel_bytes, message_keys, ..SizeLimits::REAL };
         let (mut world, mut reference) = (World::new(), Ledger::default());
-        world.replicas.iter_mut().for_each(|it| it.sync.limits.parcel_bytes = parcel_bytes);
+        world.replicas.iter_mut().for_each(|it| it.sync.limits = limits);
         for (life, (node, other, step)) in steps.into_iter().enumerate() {
             let is_linked = world.lanes.contains_key(&(node, other));
             match step {
@@ -682,9 +685,7 @@ fn thin_contacts_carry_news_after_a_long_one_however_much_that_brought() {
     }
 }
 
-/// A known issue: the list of the shards that really differ must cross whole.
 #[test]
-#[should_panic(expected = "the contacts bring nothing")]
 fn thin_contacts_bring_a_new_node_some_plans_however_many_it_lacks() {
     let mut world = knowing_plans(0..1, 300_000);
     (0..2).for_each(|_| world.meet_thinly());

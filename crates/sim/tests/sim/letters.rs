@@ -468,7 +468,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "the held data is gone")]
     fn so_does_a_plan_after_such_a_restore() {
         hold_in_the_post(true, FaultKind::Rollback { lasting: MINUTE, age: HOUR }, &[], MINUTE);
     }

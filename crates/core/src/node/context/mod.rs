@@ -1,6 +1,7 @@
 //! What every component shares: who the node is, its clocks, its ledger, and the step in the making.
 
 mod effort;
+mod holds;
 mod new_disk;
 mod pace;
 mod postmarks;

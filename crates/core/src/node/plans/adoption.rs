@@ -27,6 +27,7 @@ const PATIENCE: Millis = HOUR;
 impl PlansMut<'_> {
     /// Files a new plan, mints its tokens and takes it up.
     pub fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
+        self.cx.announce_hold();
         self.cx.ledger.add_definition(id, bytes);
         // A smaller definition goes with the tokens itself.
         if bytes.len() > self.cx.limits.unasked_bytes / 8 {

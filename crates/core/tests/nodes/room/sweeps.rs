@@ -373,6 +373,43 @@ fn a_full_keeper_waits_for_an_overtaken_pin_also_across_a_relay_and_a_restart() 
     }
 }
 
+/// The rover knows more new plans than a list holds, so its cancel goes ahead of them.
+#[test]
+fn so_it_does_for_an_overtaken_plan() {
+    let mut was_overtaken = false;
+    for (peer, messages) in (1..24).flat_map(|it| [(0, it), (2, it)]) {
+        let mut bench = Bench::new();
+        bench.limits.message_keys = 8;
+        (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+        let mut bench = landed(bench, &["a"]);
+        bench.link(peer, AWAY);
+        let reader = |name: &str, input| plan(0..4, vec![block(name, 1, &[input, "never"], false)]);
+        let old = bench.submit(0, &reader("old", "a"));
+        release(&mut bench, "a");
+        pass(&mut bench, HOUR);
+        bench.cut(peer, AWAY);
+        let new = bench.submit(AWAY, &reader("new", "a"));
+        for number in 0..10 {
+            bench.submit(AWAY, &reader(&format!("other-{number}"), "b"));
+        }
+        let task = TaskId { plan: old, index: 0 };
+        let cancel = Command::Order { plan: old, tasks: vec![task.alone()], order: Order::Cancel };
+        bench.command(AWAY, cancel).unwrap();
+        bench.link(peer, AWAY);
+        for _ in 0..messages {
+            while bench.deliver(peer, AWAY) {}
+            bench.deliver(AWAY, peer);
+        }
+        bench.cut(peer, AWAY);
+        pass(&mut bench, HOUR);
+        let ledger = bench.hosts[0].node.ledger();
+        was_overtaken |= ledger.task(task).unwrap().cancelled() && ledger.header(new).is_none();
+        (0..2).for_each(|lander| bench.squeeze(lander));
+        assert!(has(&bench, 0, "a") && has(&bench, 1, "a"), "{peer} {messages}");
+    }
+    assert!(was_overtaken, "no contact ended between the cancel and the plan");
+}
+
 #[test]
 fn it_waits_until_the_pin_is_known_to_be_lost_and_for_no_longer_than_one_silence() {
     for is_wiped in [false, true] {

@@ -8,7 +8,7 @@ use crate::ledger::values::Latest;
 
 const PARCEL_BYTES: usize = SizeLimits::REAL.parcel_bytes;
 
-fn noise(seed: u32, bytes: usize) -> Vec<u8> {
+pub fn noise(seed: u32, bytes: usize) -> Vec<u8> {
     let block = |k: usize| Hash::of(format!("{seed} {k}").as_bytes()).0;
     (0..bytes.div_ceil(32)).flat_map(block).collect()
 }

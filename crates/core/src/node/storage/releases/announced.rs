@@ -1,6 +1,6 @@
-//! Knowing that a pin or a retry is on its way.
+//! Knowing that a pin, a retry or a new plan is on its way.
 //!
-//! Tokens must not wait for thousands of pins, so a cut contact can bring a cancel without a pin that
+//! Tokens must not wait for thousands of pins or plans, so a cut contact can bring a cancel without a pin that
 //! was given before it. A full keeper cannot wait for sweeps to bring that. So a node numbers its holds,
 //! and puts the last number in two shards: one goes first in every contact, and the other last. Wherever
 //! the first is ahead, a hold may be missing, by whatever ways the facts came.
@@ -8,9 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::ids::NodeId;
-use crate::ledger::runs::Shared;
-use crate::ledger::values::{Latest, hybrid_timestamp};
-use crate::ledger::{Shard, ShardKey};
+use crate::ledger::ShardKey;
 use crate::node::context::Context;
 use crate::node::storage::StorageMut;
 use crate::time::Millis;
@@ -28,16 +26,6 @@ impl Announced {
 }
 
 impl StorageMut<'_> {
-    /// Call in the step in which a planner gives a hold on this node.
-    pub fn announce_hold(&mut self) {
-        let keys = [ShardKey::HoldsAnnounced(self.cx.me), ShardKey::HoldsTold(self.cx.me)];
-        let known = self.cx.ledger.last_hold(keys[0]);
-        let revision = hybrid_timestamp(known, self.cx.mission_time());
-        for key in keys {
-            self.cx.ledger.add(key, Shard::LastHold(Shared::new(Latest { revision, value: () })));
-        }
-    }
-
     pub fn announced_holds_changed(&mut self, by: NodeId) {
         let keys = [ShardKey::HoldsAnnounced(by), ShardKey::HoldsTold(by)];
         let [announced, told] = keys.map(|key| self.cx.ledger.last_hold(key));
@@ -53,7 +41,7 @@ impl StorageMut<'_> {
     pub(super) fn give_up_lost_holds(&mut self) {
         let since = self.storage.releases.announced.0.get(&self.cx.me);
         if since.is_some() && self.cx.sync.is_level() {
-            self.announce_hold();
+            self.cx.announce_hold();
         }
     }
 }
