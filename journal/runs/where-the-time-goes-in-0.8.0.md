@@ -156,6 +156,6 @@ The early refusal of raw data and [the sole host with a stuck bit](../bugs/sole-
 | A new fleet with a team of five | 0.7.0 should refuse its signed file. That was not tried |
 | `power_cuts.py`, and the test of a slow rover | A second reader found them weaker, and [mended them](checks-changed-for-0.8.0.md#a-second-reading-of-the-changes-since-5a9f84ea). On a home that was filled, the first still cannot tell deleted from never delivered |
 | `some_seed_has_a_node_found_faulty` | [It has three other seeds](seeds-of-0.8.0.md#the-seeds-that-gave-a-verdict), with no second reader |
-| Two scripts of corrected repeats | They wait for the correction's own plan, with no second reader |
+| Two scripts of corrected repeats | They wait for the correction's own plan. One, begun-correction-misses-redo, had no second reader |
 
 Several new tests were not seen to fail without their change. These are those of power cuts while stowing, the start's filter, gap searches, two reference models of plans, the last output of a queue, and two guards each for checks and for claims.
