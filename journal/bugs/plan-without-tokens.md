@@ -41,3 +41,8 @@ So 20 tasks that had been accepted, or in another run cancelled, went from `unkn
 
 A node now presumes only if it minted the plan, has a lead input, or would follow the plan anyway for its homes or witnesses.
 A distant plan whose tasks have no inputs therefore still waits for its own basin, even if a plan here reads its results.
+
+## Why a plan of 0.4.0 stays open
+
+Its header names neither a lease nor the clock that one was written on. A lease covers its lot at the holder's speed, and a later `start` adds to it, so no length that a node could presume is sure to outlast the real ones.
+Any such rule could reassign a token before its lease has ended, which promise 4 forbids. It was argued, and not built.

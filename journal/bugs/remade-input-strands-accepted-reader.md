@@ -9,3 +9,4 @@ A tester that is a model saw a revision make another plan's deleted mask again, 
 **Test.** `a_followers_input_is_not_made_again_at_the_cost_of_an_accepted_result` failed without the fix. The script is tests/bugs/remade-input-strands-accepted-reader.
 
 **Cost.** The follower that needs the mask waits, as in 0.5.0: `a_follower_runs_though_its_deleted_input_has_a_reader_that_cannot` is expected to fail.
+It reads as stuck once the search for the mask has ended, so `wait` does end: `that_follower_is_stuck_so_that_nobody_waits_for_it`. To make the mask again for that follower alone was not tried.

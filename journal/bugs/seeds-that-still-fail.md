@@ -11,6 +11,7 @@ All fail at c2bec144, but for 3002100199, which was run only at 4d964518. `corvi
 | Data stops two hops by letter from its node | 3001200250, 3001200369, 3001200495 | The product | No end in three to four days |
 | Witnesses restart faster than letters travel | 3001200334, 3002100123, 3001250057 | A stated limit of the product | While the restarts go on |
 | Every confirming run is lost | 3001200678, 3077100054 | A known issue of the product | Until a `retry` |
+| [A host never stays up for a whole run](task-given-up-beside-saved-result.md), traced later | 2535150054 | The check | While the crashes go on |
 | Released data rightly stays | 3002900103, 2001203414 | The check | |
 | A plan names a retired home | 3002100199, 3002100289, 3002150018 | The case | |
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `first/1/1/3/3` had a saved result from lander-1, and read `failed`. Nine other runs of it were lost on lander-2.
 
-**Cause.** The task has `verify`, and only those two hosts, so the saved result is one of two that it needs. Lander-2 crashes about every three hours, for four days, and a run there would take nearly four.
+**Cause.** The task has `verify`, and only those two hosts, so the saved result is one of two that it needs. Lander-2 crashes about every three hours, for four days, and a run there would take 13,500 seconds, where its longest start lasts 12,900.
 So [both rounds were lost](lost-task-reads-failed-and-then-finishes.md#what-no-fix-can-end). But between them the node went down four times with no task running, and nothing weighed that.
 
 **The wrong guess** had been that witnesses heard of the failures before the result.

@@ -206,6 +206,17 @@ fn a_followers_input_is_not_made_again_at_the_cost_of_an_accepted_result() {
 }
 
 #[test]
+fn that_follower_is_stuck_so_that_nobody_waits_for_it() {
+    let (mut bench, q) = revise_beside_a_result_that_cannot_be_made_again();
+    let map = latest(&bench, q).into_iter().find(|it| it.stage != Stage::Accepted).unwrap().task;
+    let is_stuck = |bench: &Bench| {
+        let view = bench.hosts[0].node.inspect(0);
+        view.with_suppliers(view.plan_state(map.plan).unwrap()).obstacle(map.index).is_some()
+    };
+    assert!(bench.run_until(is_stuck));
+}
+
+#[test]
 #[should_panic(expected = "the map waits for the mask")]
 fn a_follower_runs_though_its_deleted_input_has_a_reader_that_cannot() {
     let (mut bench, q) = revise_beside_a_result_that_cannot_be_made_again();
