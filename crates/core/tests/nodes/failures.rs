@@ -327,6 +327,27 @@ fn but_it_does_not_wait_for_ever_for_that_node_to_be_mended() {
 }
 
 #[test]
+fn a_long_uptime_before_a_loss_puts_the_next_round_off_by_a_day_at_most() {
+    let (mut bench, task) = lost_with_estimate(1_000, 1_000_000_000, 0);
+    bench.wait(10 * 24 * HOUR);
+    for losses in [3, 2] {
+        for _ in 0..losses {
+            assert!(bench.run_until(|bench| !bench.hosts[2].jobs.is_empty()));
+            let job = bench.hosts[2].jobs.remove(0);
+            bench.handle(2, Event::Lost(job.id));
+        }
+        if losses == 3 {
+            bench.handle(2, Event::Stopping);
+            bench.restart(2, bench.hosts[2].disk.clone());
+            bench.link_all();
+        }
+    }
+    assert_eq!(bench.hosts[2].node.inspect(0).wait(task), Wait::Retrial);
+    play_for_hours(&mut bench, 30, |_, _| End::Well);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1, "it waits for weeks");
+}
+
+#[test]
 fn tasks_that_kill_their_only_host_do_not_excuse_each_other() {
     let keys = Needs { nodes: Some(vec![NodeId(2)]), ..Needs::default() }.into_keys();
     let (mut bench, id) = linked(vec![BlockDef { keys, ..block("t", 3, &[], false) }]);

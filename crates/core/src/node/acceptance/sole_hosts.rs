@@ -73,7 +73,9 @@ impl AcceptanceMut<'_> {
         let will_say = |node| {
             self.cx.is_retired(node)
                 || cell.votes.contains(&cell.word_of_one_host(node))
-                || self.cx.clocks.silence_over_restarts(node, self.cx.now) < self.cx.fleet.silence
+                || !cell.has_word_of(node)
+                    && self.cx.clocks.silence_over_restarts(node, self.cx.now)
+                        < self.cx.fleet.silence
         };
         let may_be_marked = || {
             self.cx.hosts(block.demand(&self.cx.fleet)).eq([maker])

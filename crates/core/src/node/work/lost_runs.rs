@@ -127,7 +127,7 @@ impl WorkMut<'_> {
                 // To stay up for no longer than it did with the task shows nothing.
                 let starts = fact.runs.iter().map(|run| run.id.start);
                 let ended = starts.filter(|&it| it.node == latest.node && it != latest);
-                let enough = STEADY.max(2 * ended.map(uptime).min().unwrap_or(0));
+                let enough = (2 * ended.map(uptime).min().unwrap_or(0)).clamp(STEADY, LONGEST_WAIT);
                 silence.max(uptime(latest)) >= enough
             });
             has_stood && is_steady || age >= LONGEST_WAIT
