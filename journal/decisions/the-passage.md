@@ -23,7 +23,11 @@ The count needs no record, since the ledger shows which unsaved packs have no to
 | Pass pieces on without storing the pack | It is the only way for a pack that is larger than the room. But a sender reads only whole, verified packs, in the driver and in the simulator, and both links would have to be up at once |
 
 **Costs.** A pack that finds no way on takes room from results until it does, so tasks can wait. A rover whose results have filled their share lends nothing.
-An input in the passage is on two disks, and still reads as unsaved.
+An input in the passage is on two disks, and still reads as unsaved. A backlog crosses slowly: in one simulation, 24 packs that each nearly filled the passage took about two days.
+
+Tasks on time, in one simulated run each of 20 rovers (seed 9601), went from 12,862 to 12,867 in an `--eviction-storm` and from 12,460 to 12,457 in a `storm`, and stayed at 13,023 with `earth`.
+In 30 sols of the `year` with a lander lost early (seed 9101) they went from 6,387 to 6,373 of 10,590. None refused raw data. These runs also have [the bound on moves](../bugs/copy-tokens-go-round.md).
 
 **What cannot be done with whole packs.** By promise 2, a rover may delete no copy of raw data until two other nodes have it. So a pack that it has taken stays for as long as the way onward is closed, and it cannot know how long that is.
 A pack that is larger than the room beside the two days therefore either stays out, or can cost new raw data. It stays out.
+Two tests are expected to fail for it: `known_issue_a_pack_that_does_not_fit_beside_the_two_days_crosses_a_full_rover`, and one of an input in crates/sim/tests/sim/reserve.rs.

@@ -205,3 +205,11 @@ fn unsaved_inputs_and_results_share_the_room_beside_the_two_days() {
         }
     }
 }
+
+/// It could only lie in the two days, and could not be deleted from there.
+#[test]
+#[should_panic(expected = "the task waits")]
+fn known_issue_an_unsaved_input_of_a_fifth_of_the_disk_reaches_a_rover_at_its_reserve() {
+    let (world, [rover, ..]) = beside_a_mate(Errand::Input, false, 2);
+    assert_eq!(world.audit().runners("out/1"), [rover], "the task waits");
+}

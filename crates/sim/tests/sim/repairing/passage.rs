@@ -75,3 +75,16 @@ fn no_repair_sets_out_towards_the_room_of_its_own_keeper() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "100 MB stay unsaved")]
+fn known_issue_a_pack_that_does_not_fit_beside_the_two_days_crosses_a_full_rover() {
+    for megabytes in [30, 100] {
+        let (mut world, row, _) = row(1, "archive").unwrap();
+        world.put_now(row[0], "filler", 500 * MB).unwrap();
+        world.put_now(row[0], "large", megabytes * MB).unwrap();
+        row.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+        let is_saved = world.wait_for(96 * HOUR, |it| it.audit().was_saved("large")).unwrap();
+        assert!(is_saved, "{megabytes} MB stay unsaved");
+    }
+}
