@@ -12,7 +12,7 @@ If that is not enough, the part goes that is not growing: the spool during a fet
 
 **Test.** `a_pack_that_comes_both_ways_leaves_the_disk_its_margin` has both orders, with and without a restart between. Without the fix, the disk of 1 GB fills.
 
-**Cost.** On a disk with no room for both, the bytes of one part cross again. Sessions and passes that take turns, and never bring a whole pack, can undo each other there. A fetch is reported by the MiB, so it can overshoot by about that much for a moment.
+**Cost.** On a disk with no room for both, the bytes of one part cross again. Sessions and passes that took turns [undid each other](pass-and-contact-undo-each-other.md). A fetch is reported by the MiB, so it can overshoot by about that much for a moment.
 
 **Not built.** Letters could leave out what a session has brought, which would also spare the link. But a power cut or a failed check shortens that start without the node's knowing, and a fetch would still run over the pieces.
 

@@ -26,6 +26,8 @@ pub struct Incoming {
     pub(super) promised: u64,
     /// What sessions have brought. The spool may have the same bytes again.
     pub(super) fetched: u64,
+    /// Once that has been deleted for the spool's sake: when it last was, or last grew.
+    pub(super) last_fetched: Option<Millis>,
     /// How much more than `bytes` the two take together.
     pub(super) surplus: u64,
     /// The peer that it is being fetched from right now.
@@ -55,6 +57,7 @@ impl Incoming {
             to_come: bytes,
             promised: 0,
             fetched: 0,
+            last_fetched: None,
             surplus: 0,
             from,
             custody,
@@ -219,8 +222,9 @@ impl StorageMut<'_> {
             self.cx.effect(Effect::Fetch(peer, manifest.clone(), rank));
         }
         let (from, is_cache) = ((!by_letter).then_some(peer), tenant == Tenant::Cache);
-        let (fetched, surplus) = partial.map_or((0, 0), |it| (it.fetched, it.surplus));
-        let idle = Incoming { fetched, surplus, ..Incoming::idle(manifest, bytes) };
+        let (fetched, last_fetched, surplus) =
+            partial.map_or((0, None, 0), |it| (it.fetched, it.last_fetched, it.surplus));
+        let idle = Incoming { fetched, last_fetched, surplus, ..Incoming::idle(manifest, bytes) };
         let incoming = Incoming {
             to_come,
             promised,

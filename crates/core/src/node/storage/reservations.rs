@@ -135,7 +135,11 @@ impl StorageMut<'_> {
     pub fn note_progress(&mut self, pack: PackId, to_come: u64) {
         let to_come = self.cx.full_size(to_come);
         self.storage.incoming.update(pack, |it| {
-            (it.to_come, it.fetched) = (it.to_come.min(to_come), it.bytes.saturating_sub(to_come));
+            let fetched = it.bytes.saturating_sub(to_come);
+            if it.last_fetched.is_some() && fetched > it.fetched {
+                it.last_fetched = Some(self.cx.now);
+            }
+            (it.to_come, it.fetched) = (it.to_come.min(to_come), fetched);
         });
     }
 

@@ -145,7 +145,9 @@ impl StorageMut<'_> {
         for gap in self.gaps_in(piece) {
             let within = (gap.start - piece.offset) as usize..(gap.end - piece.offset) as usize;
             let bytes = Bytes(bytes.0.get(within).unwrap_or_default().into());
-            self.note_spooled(piece.pack, [gap.clone()]);
+            if self.note_spooled(piece.pack, [gap.clone()]) {
+                return self.put_off_pieces(piece.pack, gap);
+            }
             self.cx.effect(Effect::Mail(MailEffect::Spool(Piece::of(piece.pack, gap), bytes)));
         }
     }
@@ -163,13 +165,14 @@ impl StorageMut<'_> {
         self.assemble_if_whole(piece.pack);
     }
 
-    fn note_spooled(&mut self, pack: PackId, parts: impl IntoIterator<Item = Range<u64>>) {
+    /// Tells whether the parts must give way to what sessions have brought.
+    fn note_spooled(&mut self, pack: PackId, parts: impl IntoIterator<Item = Range<u64>>) -> bool {
         self.storage.spool.ranges.entry(pack).or_default().extend(parts);
         // Pieces are stored with no pause in which to delete, so a small file system is cleared ahead.
         if self.storage.file_system_margin(self.cx).is_some() {
             self.arriving(pack, 0);
         }
-        self.make_room_for_parts(pack);
+        self.make_room_for_parts(pack)
     }
 
     /// The size of an awaited pack, and what sessions and letters have brought of it together.
@@ -180,32 +183,47 @@ impl StorageMut<'_> {
         Some((incoming.bytes, incoming.fetched + spooled))
     }
 
-    pub(super) fn make_room_for_parts(&mut self, pack: PackId) {
-        let Some((size, parts)) = self.size_and_parts(pack) else { return };
+    pub(super) fn make_room_for_parts(&mut self, pack: PackId) -> bool {
+        let Some((size, parts)) = self.size_and_parts(pack) else { return false };
         self.arriving(pack, size.saturating_sub(parts));
-        self.book_both_ways(pack);
+        self.book_both_ways(pack)
     }
 
-    /// A pack's two parts can take up to twice its size. If idle cache cannot make room for that,
-    /// the part goes that is not growing.
-    pub(super) fn book_both_ways(&mut self, pack: PackId) {
-        let Some((size, parts)) = self.size_and_parts(pack) else { return };
+    /// A pack's two parts can take up to twice its size. If no room can be made for that, the part goes
+    /// that is not growing. But what sessions bring after such a loss stays while they go on, or the two could
+    /// undo each other for ever. Tells whether the spool must not grow.
+    pub(super) fn book_both_ways(&mut self, pack: PackId) -> bool {
+        let Some((size, parts)) = self.size_and_parts(pack) else { return false };
         self.storage.incoming.update(pack, |it| it.surplus = parts.saturating_sub(size));
-        if parts <= size || !self.is_over() {
-            return;
+        if parts <= size {
+            return false;
         }
-        self.evict_idle_while(Self::is_over);
-        if !self.is_over() {
-            return;
-        }
-        if self.storage.incoming[&pack].from.is_some() {
+        self.clear_for_arrivals();
+        let Some(incoming) = self.storage.incoming.get(&pack).filter(|_| self.is_over()) else {
+            return false;
+        };
+        if incoming.from.is_some() {
             self.storage.spool.ranges.remove(&pack);
             self.cx.effect(Effect::Mail(MailEffect::Unspool(pack)));
+        } else if incoming.last_fetched.is_some_and(|at| self.cx.now - at < self.cx.fleet.silence) {
+            return true;
         } else {
-            self.storage.incoming.update(pack, |it| it.fetched = 0);
+            let undone = (0, Some(self.cx.now));
+            self.storage.incoming.update(pack, |it| (it.fetched, it.last_fetched) = undone);
             self.cx.write(Write::DropPack(pack));
         }
         self.storage.incoming.update(pack, |it| it.surplus = 0);
+        false
+    }
+
+    /// Forgets a part that was not spooled after all, and has the sender wait.
+    fn put_off_pieces(&mut self, pack: PackId, part: Range<u64>) {
+        let Storage { spool, .. } = self.storage;
+        spool.ranges.entry(pack).or_default().remove(part);
+        spool.pauses.insert(pack, self.cx.now..self.cx.now + LONGEST_PAUSE);
+        if let Some((size, parts)) = self.size_and_parts(pack) {
+            self.storage.incoming.update(pack, |it| it.surplus = parts.saturating_sub(size));
+        }
     }
 
     /// Until the driver answers, the pack counts as being fetched from this node itself.
