@@ -16,3 +16,4 @@ A tester that is a model found it on real nodes, with [a script](../../tests/bug
 
 **Cost.** On a disk with no room for both, letters then wait for the `silence` and up to 12 hours more after the last contact, or for as long as slow contacts go on.
 A restart forgets when the part last grew. So they can still undo each other there, if the node restarts or the `silence` passes between each contact and the next pass.
+`known_issue_nor_do_they_if_the_node_restarts_between_them` is expected to fail.

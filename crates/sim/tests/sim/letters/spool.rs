@@ -189,26 +189,38 @@ fn a_pack_that_comes_both_ways_leaves_the_disk_its_margin() -> Outcome {
 }
 
 /// Contacts and passes take turns, and each brings three quarters of a pack that leaves no room for both.
+fn comes_in_turns(contacts: u64, passes: u64, restarts: bool) -> Outcome {
+    let (ends, mut sky) = (["rover-1", "lander-1"], Sky::default());
+    for turn in 0..passes {
+        let (session, pass) = ((4 * turn + 1) * HOUR, (4 * turn + 3) * HOUR);
+        if turn < contacts {
+            sky = sky.row((session, session + 10 * MINUTE), ends, [8_000_000; 2], 0);
+        }
+        sky = sky.row((pass, pass + 20 * MINUTE), ends, [4_000_000; 2], MINUTE);
+    }
+    let script = Script::new().rovers(1, "64 GB").nodes("lander", 1, "storage = '1 GB'\nslots = 0");
+    let mut world = script.file("contacts.csv", &sky.file()).start();
+    let [rover, lander] = world.ids(ends);
+    world.put_now(rover, "raw/0", 800 * MB)?;
+    for turn in (0..passes).filter(|_| restarts) {
+        world.run_until((4 * turn + 2) * HOUR)?;
+        world.inject(lander, FaultKind::Crash { lasting: MINUTE });
+    }
+    world.run_until(4 * passes * HOUR)?;
+    assert!(has(&world, lander, "raw/0"), "it has not come in {contacts} contacts");
+    audited(world);
+    Ok(())
+}
+
 #[test]
 fn a_contact_and_a_pass_do_not_undo_each_other() -> Outcome {
-    let ends = ["rover-1", "lander-1"];
+    comes_in_turns(4, 4, false)?;
     // If the contacts end, the passes must be let finish it.
-    for (contacts, passes) in [(4, 4), (2, 20)] {
-        let mut sky = Sky::default();
-        for turn in 0..passes {
-            let (session, pass) = ((4 * turn + 1) * HOUR, (4 * turn + 3) * HOUR);
-            if turn < contacts {
-                sky = sky.row((session, session + 10 * MINUTE), ends, [8_000_000; 2], 0);
-            }
-            sky = sky.row((pass, pass + 20 * MINUTE), ends, [4_000_000; 2], MINUTE);
-        }
-        let script =
-            Script::new().rovers(1, "64 GB").nodes("lander", 1, "storage = '1 GB'\nslots = 0");
-        let mut world = script.file("contacts.csv", &sky.file()).start();
-        world.put_now(world.ids(ends)[0], "raw/0", 800 * MB)?;
-        let is_saved = world.wait_for(4 * passes * HOUR, |it| it.audit().was_saved("raw/0"))?;
-        assert!(is_saved, "it has not come in {contacts} contacts and {passes} passes");
-        audited(world);
-    }
-    Ok(())
+    comes_in_turns(2, 20, false)
+}
+
+#[test]
+#[should_panic(expected = "it has not come")]
+fn known_issue_nor_do_they_if_the_node_restarts_between_them() {
+    comes_in_turns(4, 4, true).unwrap();
 }
