@@ -133,6 +133,7 @@ fn describe(deed: &Deed, revision: Option<&str>, node: String, now_s: f64) -> co
         Act::TakeOver if let Some(name) = revision => ("takeover", format!("{name} taken over")),
         Act::Submit => ("submit", "submitted".into()),
         Act::TakeOver => ("takeover", "taken over".into()),
+        Act::Ran => ("run", "first ran".into()),
         Act::Cancel => ("cancel", format!("{tasks} cancelled")),
         Act::Retry => ("retry", format!("{tasks} retried")),
         Act::Withdraw => ("withdraw", format!("{tasks} withdrawn")),

@@ -1,4 +1,5 @@
-//! Who submitted a plan, and who gave orders about it. No node acts on this: it is for people.
+//! Who submitted a plan, and who gave orders about it. It is for people, apart from the dates by which
+//! repeats choose among redos.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use crate::ids::{NodeId, PlanId};
 use crate::time::Millis;
 
 pub const MAX_AUTHOR_BYTES: usize = 64;
-/// They travel as one message, so only the latest are kept, and the first submission.
+/// They travel as one message, so only the latest are kept, with the first submission and the first run.
 const MOST_DEEDS: usize = 32;
 /// Tasks in more runs than this are recorded by their first and last.
 const MOST_RUNS: usize = 8;
@@ -61,6 +62,8 @@ pub enum Act {
     Deadline(Millis),
     Withdraw,
     TakeOver,
+    /// A witness has voted for the first result of a repeat, or of a revision's copy of its task.
+    Ran,
 }
 
 impl Act {
@@ -109,18 +112,18 @@ impl Deed {
 impl Deeds {
     pub fn is_within_limits(&self) -> bool {
         let fits = |it: &Deed| it.author.len() <= MAX_AUTHOR_BYTES && it.runs.len() <= MOST_RUNS;
-        self.0.len() <= MOST_DEEDS + 1 && self.0.iter().all(fits)
+        self.0.len() <= MOST_DEEDS + 2 && self.0.iter().all(fits)
     }
 }
 
 impl Lattice for Deeds {
     fn join(&mut self, other: &Self) {
         self.0.extend(other.0.iter().cloned());
-        let submission = self.0.iter().find(|deed| deed.act == Act::Submit).cloned();
+        let firsts = [Act::Submit, Act::Ran].map(|act| self.0.iter().find(|it| it.act == act).cloned());
         while self.0.len() > MOST_DEEDS {
             self.0.pop_first();
         }
-        self.0.extend(submission);
+        self.0.extend(firsts.into_iter().flatten());
     }
 }
 

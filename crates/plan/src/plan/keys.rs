@@ -39,11 +39,15 @@ pub enum PlanKey {
     /// Likewise a redo's result that the planner wrote, though the corrected repeat reads it for another.
     /// Each is a task and a position, and they are sorted.
     Named(Vec<[u32; 2]>),
-    /// The same for the inputs of a redo whose tag no planner wrote. An edition takes both from its plan.
+    /// The same for the inputs of a redo whose tag no planner wrote, and for such a result of a redo if it got
+    /// a tag. An edition takes both from its plan.
     Tagged(Vec<[u32; 2]>),
     Renewal(Renewal),
     /// The plan of which it is a redo. A redo from before disk format 1.8 does not say.
     Redo(PlanId),
+    /// The redos that a revision of a repeat has spelled out for its file's inputs, with plain names and no
+    /// round. One from before disk format 1.9 does not say, and has those of the round that it revises.
+    Substituted(Renewal),
 }
 
 /// A key of one `[[tasks]]` block.
