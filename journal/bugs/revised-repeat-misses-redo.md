@@ -7,7 +7,7 @@
 **First fix.** A coming repeat is made again in any case, so revising it with the same file reads the redo. `redo` names the repeats that need this. But a node that had not heard of the correction could not warn, and reads said nothing.
 
 **Second fix.** A corrected task is *outdated* while it reads what a later round of its repeat has given up, and so is all that is built on it. `--latest` then exits 1, as after a revision of the input.
-It ends if the redo is withdrawn, or the repeat is revised again. This fix went by the last round alone, which gave two regressions and left two gaps. [One rule](../decisions/what-a-repeat-is-meant-to-read.md) answers them.
+It ends if the redo is withdrawn, or the repeat is revised again. This fix went by the last round alone, which gave two regressions and left two gaps. The third still went by rounds, and left four. [Dates](../decisions/what-a-repeat-is-meant-to-read.md) now answer it.
 
 A correction may name a redo on purpose while its repeat reads that anyway. Revising it again would change nothing, so it would stay outdated after a second redo. The revision now lists such inputs as named.
 Where that is missed, [revising it again ends the mark](upgraded-named-redo-stays-outdated.md).

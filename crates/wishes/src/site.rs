@@ -11,7 +11,7 @@ use corvid_core::ids::{NodeId, StartId};
 use corvid_core::io::SizeLimits;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_daemon::simulated::{Answer, Driver, Hall, Server};
-use corvid_sim::{Options, Script, Simulation};
+use corvid_sim::{Options, Script, Simulation, Stamp};
 use http::{Method, Request, Response};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -20,6 +20,11 @@ use serde::de::DeserializeOwned;
 
 /// Longer than any outage, and than the leases that one can leave.
 const PATIENCE: Millis = 72 * HOUR;
+
+/// A result whose name begins so follows from that name, so a redo gives other bytes.
+pub const STAMPED: &str = "table";
+/// Every run of this kind fails.
+pub const BROKEN_KIND: &str = "probe";
 
 pub type Told<T> = Result<T, Problem>;
 pub type Query<'a> = &'a [(&'a str, &'a str)];
@@ -38,14 +43,15 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, usual: SizeLimits) -> Self {
         let mut dice = SmallRng::seed_from_u64(seed);
         let mut pick = |choices: &[u64]| *choices.choose(&mut dice).expect("there is a choice");
-        let usual = SizeLimits::default();
         let options = Options {
             serves_api: true,
             hash_steps: true,
             aim_crashes: true,
+            stamps: vec![(STAMPED.into(), Stamp::Date(100_000 * HOUR))],
+            failing: [(BROKEN_KIND.into(), 1.0)].into(),
             fsync: pick(&[5, 50, 500]),
             gather: pick(&[0, 10, 200]),
             limits: SizeLimits { filed_after: pick(&[MINUTE, usual.filed_after]), ..usual },

@@ -41,7 +41,7 @@ pub struct Story {
 
 impl Story {
     pub fn new(seed: u64) -> Self {
-        let mut site = Site::new(seed);
+        let mut site = Site::new(seed, Default::default());
         let (wishes, acts, overtaken, may_race, read) = Default::default();
         let names_versions = site.dice.random_bool(0.3);
         let is_patient = site.dice.random_bool(0.3);

@@ -119,7 +119,8 @@ impl Deeds {
 impl Lattice for Deeds {
     fn join(&mut self, other: &Self) {
         self.0.extend(other.0.iter().cloned());
-        let firsts = [Act::Submit, Act::Ran].map(|act| self.0.iter().find(|it| it.act == act).cloned());
+        let firsts =
+            [Act::Submit, Act::Ran].map(|act| self.0.iter().find(|it| it.act == act).cloned());
         while self.0.len() > MOST_DEEDS {
             self.0.pop_first();
         }

@@ -8,6 +8,7 @@ mod following;
 mod handing_over;
 mod invariants;
 mod panels;
+mod repeats;
 mod results;
 mod seating;
 mod selection;

@@ -144,7 +144,7 @@ impl AcceptanceMut<'_> {
         let nothing = Findings::default();
         let findings = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
         let backing = self.backing(plan, terms.highest());
-        let mut facts = Vec::new();
+        let (mut facts, rounds) = (Vec::new(), self.other_rounds(plan, tasks.clone()));
         let (chances, mut notices) = (LazyCell::new(|| self.chances()), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             let is_untouched = cell.runs.is_empty() && cell.votes.is_empty();
@@ -169,7 +169,11 @@ impl AcceptanceMut<'_> {
                     continue;
                 }
                 let Some(term) = terms.highest() else { continue };
-                for (tasks, block) in known.plan.by_block(tasks) {
+                let pieces = rounds.pieces(tasks).into_iter();
+                for (tasks, block) in pieces.flat_map(|it| known.plan.by_block(it)) {
+                    let is_doomed = rounds.given_up.contains(&tasks.start)
+                        || rounds.doomed.contains(&tasks.start)
+                            && !cell.is_held_by_results(term, None);
                     let sees_dead_end = || {
                         let case = Case { block: Some(block), base: None };
                         let cause =
@@ -188,10 +192,16 @@ impl AcceptanceMut<'_> {
                     };
                     let vote = match voter {
                         Some(voter) => (cell.vote(voter, finding, block.verify))
-                            .filter(|_| backing == Backing::Vote)
+                            .filter(|_| backing == Backing::Vote && !is_doomed)
                             .filter(|_| !cell.is_held_by_giving_up(term, finding))
                             .or_else(|| {
-                                cell.vote_to_give_up(voter, term, finding, sees_dead_end())
+                                cell.vote_to_give_up(
+                                    voter,
+                                    term,
+                                    finding,
+                                    is_doomed || sees_dead_end(),
+                                )
+                                .filter(|_| !rounds.may_succeed.contains(&tasks.start))
                             }),
                         None => {
                             cell.word_without_seat(self.cx.me, term).filter(|_| sees_dead_end())
@@ -209,6 +219,7 @@ impl AcceptanceMut<'_> {
                 }
             }
         }
+        self.date_first_votes(plan, &facts);
         for notice in notices {
             self.cx.step.effects.push(Effect::Notice(notice));
         }

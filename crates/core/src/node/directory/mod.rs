@@ -38,6 +38,7 @@ pub use self::renewing::{Findings, Sources};
 pub use self::revisions::KinWalk;
 use self::rivals::Rivals;
 pub use self::rivals::is_backed;
+pub use self::rounds::InTime;
 use self::series::Calendar;
 pub use self::standing::{Chain, Numbers, Standing, is_stopped_alone};
 pub use self::voiding::Backlog;

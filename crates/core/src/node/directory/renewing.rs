@@ -1,5 +1,6 @@
 //! Which results of revisions and redos a repeat should read.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeMap;
@@ -25,6 +26,32 @@ pub struct Sources {
 /// Each run of tasks tells whether they are [left out](Doings::is_left_out).
 type DoingsByPlan = BTreeMap<PlanId, (Millis, RangeMap<u32, bool>)>;
 
+/// A repeat, with any corrections whose inputs are to be chosen too.
+pub(super) struct Reader<'p> {
+    pub repeat: &'p Plan,
+    pub corrections: Vec<&'p Plan>,
+}
+
+impl<'p> Reader<'p> {
+    fn alone(repeat: &'p Plan) -> Self {
+        Self { repeat, corrections: Vec::new() }
+    }
+
+    fn prefixes(&self) -> impl Iterator<Item = &[u8]> {
+        let given = self.corrections.iter().filter_map(|it| it.def().substituted());
+        let written = given.flat_map(|it| it.substitutes.keys());
+        let added = written.filter(|it| !self.repeat.is_written_input(it)).map(|it| it.as_bytes());
+        let plans = self.corrections.iter().chain([&self.repeat]);
+        plans.flat_map(|it| it.inputs_outline().prefixes()).chain(added)
+    }
+
+    fn reads(&self, name: &str) -> bool {
+        self.repeat.is_written_input(name)
+            || self.corrections.iter().any(|it| it.reads_for(name))
+                && !self.corrections.iter().chain([&self.repeat]).any(|it| it.has_own(name))
+    }
+}
+
 /// What the repeats that one step makes or reviews have found out about redos.
 #[derive(Default)]
 pub struct Findings {
@@ -43,6 +70,10 @@ impl Findings {
 }
 
 impl Sources {
+    pub fn has_redos(&self) -> bool {
+        !self.redos.is_empty()
+    }
+
     /// Whether the plan's tokens or record bear on them.
     pub fn depend_on(&self, plan: PlanId) -> bool {
         self.doings.contains_key(&plan)
@@ -88,11 +119,11 @@ fn redone_prefixes(redo: &Plan) -> impl Iterator<Item = &[u8]> {
 
 /// Whether the name is that of an input in some of these folders of redos. It spares most of a large
 /// redo the search for what they [stand for](Directory::stands_for).
-fn may_redo_input(repeat: &Plan, name: &str, folders: &[String]) -> bool {
+fn may_redo_input(reader: &Reader, name: &str, folders: &[String]) -> bool {
     folders.iter().filter_map(|folder| name.strip_prefix(folder)).any(|old| {
-        repeat.is_written_input(old)
-            || old.rsplit_once('@').is_some_and(|it| repeat.is_written_input(it.0))
-            || may_redo_input(repeat, old, folders)
+        reader.reads(old)
+            || old.rsplit_once('@').is_some_and(|it| reader.reads(it.0))
+            || may_redo_input(reader, old, folders)
     })
 }
 
@@ -152,9 +183,13 @@ impl Directory {
         self.get(&plan).is_some_and(|it| it.plan.def().redone().is_some())
     }
 
-    /// The redos that a repeat may follow. Any other plan reads just what it names.
-    fn redos_for(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Option<BTreeSet<PlanId>> {
-        let schedule = repeat.def().repeat()?;
+    /// The redos that a repeat may follow, beside those that it has in use.
+    pub(super) fn redos_for(
+        &self,
+        cx: &Context,
+        schedule: &Repeat,
+        reader: &Reader,
+    ) -> BTreeSet<PlanId> {
         // It was submitted by the end of the day on which its first repeat begins.
         let at_the_latest = |chain: &Chain| {
             let day = schedule.start.map_or(0, |it| it.day);
@@ -162,39 +197,49 @@ impl Directory {
         };
         let guess = || self.standing.chain(schedule.standing).map_or(Millis::MAX, at_the_latest);
         let since = recorded(cx, PlanId(schedule.standing)).unwrap_or_else(guess);
+        let inputs = LazyCell::new(|| Vec::from_iter(reader.prefixes()));
         let may_supply = |id: &PlanId| {
             let agree = |a: &[u8], b: &[u8]| a.starts_with(b) || b.starts_with(a);
             self.get(id).is_some_and(|it| {
                 redone_prefixes(&it.plan).any(|old| {
-                    repeat.inputs_outline().prefixes().any(|input| agree(input, old))
+                    inputs.iter().any(|input| agree(input, old))
                         || self.makers_under([old]).iter().any(|it| it != id && self.is_redo(*it))
                 })
             })
         };
         let newer = self.standing.redos.iter().filter(|it| *it.1 >= since).map(|it| *it.0);
-        Some(newer.filter(may_supply).chain(self.redos_in_use(cx, schedule, earlier)).collect())
+        newer.filter(may_supply).collect()
     }
 
-    pub(super) fn redos_in_use(&self, cx: &Context, schedule: &Repeat, by: &Plan) -> Vec<PlanId> {
-        let read = by.def().renewal().into_iter().flat_map(|it| it.substitutes.values());
+    pub(super) fn redos_in_use(
+        &self,
+        cx: &Context,
+        schedule: &Repeat,
+        by: Option<&Renewal>,
+    ) -> Vec<PlanId> {
+        let read = by.into_iter().flat_map(|it| it.substitutes.values());
         let in_use = read.flat_map(|name| self.stands_for(name)).filter_map(|it| it.1);
         in_use.filter(|&redo| !self.passes_over(cx, schedule, redo)).collect()
     }
 
+    /// A plan that is no repeat has none, and reads just what it names.
     pub fn sources(&self, cx: &Context, repeat: &Plan, earlier: &Plan) -> Sources {
-        let redos = self.redos_for(cx, repeat, earlier);
-        redos.map(|redos| self.sources_with(cx, repeat, redos)).unwrap_or_default()
+        let Some(schedule) = repeat.def().repeat() else { return Sources::default() };
+        let reader = Reader::alone(repeat);
+        let mut redos = self.redos_for(cx, schedule, &reader);
+        redos.extend(self.redos_in_use(cx, schedule, earlier.def().renewal()));
+        self.sources_with(cx, &reader, redos)
     }
 
     pub(super) fn sources_with(
         &self,
         cx: &Context,
-        repeat: &Plan,
+        reader: &Reader,
         redos: BTreeSet<PlanId>,
     ) -> Sources {
         let mut sources = Sources { redos, ..Sources::default() };
         if self.has_revisions() {
-            sources.revisions.extend(self.revisions_under(repeat.inputs_outline().prefixes()));
+            sources.revisions.extend(self.revisions_under(reader.prefixes()));
         }
         let mut open = Vec::from_iter(sources.redos.iter().copied());
         open.extend(sources.revisions.iter().filter(|_| !sources.redos.is_empty()));
@@ -228,6 +273,18 @@ impl Directory {
         sources: &Sources,
         findings: &mut Findings,
     ) -> Renewal {
+        self.choose_for(cx, &Reader::alone(repeat), earlier, sources, findings)
+    }
+
+    pub(super) fn choose_for(
+        &self,
+        cx: &Context,
+        reader: &Reader,
+        earlier: &Plan,
+        sources: &Sources,
+        findings: &mut Findings,
+    ) -> Renewal {
+        let repeat = reader.repeat;
         let (mut found, mut open) = (BTreeMap::new(), Vec::from_iter(sources.revisions.clone()));
         open.extend(sources.doings.keys());
         let mut walk = super::KinWalk::default();
@@ -256,13 +313,18 @@ impl Directory {
         let folders = Vec::from_iter(folders.map(|it| format!("{}/", it.header.name)));
         for redo in sources.redos.iter().filter_map(|id| found.get(id)) {
             let names = (0..redo.task_count()).map(|task| redo.name(task));
-            for name in names.filter(|name| may_redo_input(repeat, name, &folders)) {
+            for name in names.filter(|name| may_redo_input(reader, name, &folders)) {
                 let names = self.stands_for(&name).into_iter();
-                let mut names =
+                let names =
                     names.take_while(|it| it.1.is_none_or(|it| sources.redos.contains(&it)));
-                // A repeat that names the redo too means to tell them apart.
-                if let Some((written, Some(_))) = names.find(|it| repeat.is_written_input(it.0)) {
-                    options.entry(written.into()).or_default().push(name.clone());
+                for (written, redo) in names {
+                    if redo.is_some() && reader.reads(written) {
+                        options.entry(written.into()).or_default().push(name.clone());
+                    }
+                    // A repeat that names the redo too means to tell them apart.
+                    if repeat.is_written_input(written) {
+                        break;
+                    }
                 }
             }
         }

@@ -31,7 +31,10 @@ impl Directory {
             for id in self.named(&series.name(&known.header.name, number)) {
                 next = number + 1;
                 let of = self.get(&id).and_then(|it| match series {
-                    Series::Editions => Some(it.plan.def().edition()?.of),
+                    Series::Editions => {
+                        let of = it.plan.def().edition()?.of;
+                        Some(if of == source { of } else { self.as_remade(of) })
+                    }
                     Series::Revisions => {
                         let of = it.plan.def().revision()?.of;
                         Some(self.outvoted_by(of).filter(|_| of != source).unwrap_or(of))
@@ -44,6 +47,11 @@ impl Directory {
             number += 1;
         }
         (plans, next)
+    }
+
+    /// The plan that one of a series of editions was made from, which may be an earlier round of a repeat.
+    pub fn source_of(&self, edition: PlanId) -> &Known {
+        &self[&self[&edition].plan.def().edition().map_or(edition, |it| it.of)]
     }
 
     pub fn review_editions_at(&mut self, at: Millis, plan: PlanId) {

@@ -53,7 +53,8 @@ impl Inspector<'_> {
         for full in plans.producers(name) {
             let editions = plans.series(full.plan, Series::Editions).0;
             for (task, as_of) in self.node.editions_among(&editions, name.into()) {
-                let [edition, source] = [task, full].map(|it| Arc::clone(&plans[&it.plan].plan));
+                let [edition, source] =
+                    [&plans[&task.plan], plans.source_of(task.plan)].map(|it| Arc::clone(&it.plan));
                 let (name, stage) = (edition.name(task.index), self.stage(task));
                 let report = EditionReport { name, task, as_of, stage, has: 0, lacks: Vec::new() };
                 uncounted.push((report, edition, source));

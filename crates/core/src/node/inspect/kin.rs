@@ -162,8 +162,7 @@ impl Inspector<'_> {
         let witnesses = self.witnesses_of_redo(self.plan(first)?);
         let mut open = [&revisions[..], &[first, plan], also].concat();
         let mut others = Vec::new();
-        let sources = file.and_then(|_| plans.sources_in_time(&self.node.cx, first));
-        let meant = sources.map(|it| plans.meant_inputs(&self.node.cx, first, &it));
+        let meant = file.and_then(|file| self.meant_for(first, file));
         if let Some(file) = file {
             let redone = meant.iter().flat_map(|it| it.substitutes.values());
             open.extend(plans.revisions_under(redone.map(String::as_bytes)));
@@ -221,10 +220,9 @@ impl Inspector<'_> {
         };
         let gone = file.map(|_| gone::Search::new(self, found.iter().copied())).unwrap_or_default();
         // That spares all other revisions the trace.
-        let has_missed = |&id: &PlanId| {
-            plans.revision(id).is_some_and(|it| !plans.inputs_given_up(it.of).is_empty())
-        };
-        let has_missed = meant.is_some() && revisions.iter().any(has_missed);
+        let has_missed = meant.as_ref().is_some_and(|meant| {
+            revisions.iter().any(|&it| !plans.inputs_not_meant(it, meant).is_empty())
+        });
         Some(Kin {
             meant,
             left_behind: if has_missed {
@@ -244,6 +242,16 @@ impl Inspector<'_> {
             now: self.mission_time(),
             clock: self.node.cx.check_clock("revise the repeat on another node"),
         })
+    }
+
+    /// The redos that this correction of a repeat is to read, if any came in time.
+    fn meant_for(&self, repeat: PlanId, file: &Plan) -> Option<Renewal> {
+        let (cx, plans) = (&self.node.cx, &self.node.plans);
+        plans.standing.redos.first_key_value()?;
+        let its = file.repeated(self.plan(repeat)?.def().repeat()?.number, &cx.fleet);
+        let file = Some(its.as_ref().and_then(|it| it.as_ref().ok()).unwrap_or(file));
+        let in_time = plans.in_time(cx, repeat, file)?;
+        plans.meant_inputs(cx, (repeat, file), &in_time, &mut Default::default())
     }
 
     /// The tasks of the plan that revisions have replaced or dropped.
@@ -433,7 +441,7 @@ impl Kin {
         Ok(revised)
     }
 
-    /// If the file is a standing plan's, what it makes of the repeat that is revised.
+    /// If the file is a standing plan's or is to read redos, what it makes of the repeat that is revised.
     fn repeat_of(&self, file: &Plan) -> Result<Option<Plan>, PlanError> {
         let refusal = |cause: &str| PlanError { block: None, key: None, cause: cause.into() };
         let Some((state, first)) = self.plans().find(|(state, _)| state.id == self.first) else {
@@ -442,7 +450,10 @@ impl Kin {
         if first.def().edition().is_some() {
             return Err(refusal("that is an edition; revise the plan that it was made from"));
         } else if file.def().repeat().is_none() {
-            return Ok(None);
+            let Some(meant) = self.meant.clone() else { return Ok(None) };
+            let mut def = Plan::from_bytes(&file.to_bytes(), &self.fleet)?.into_def();
+            def.keys.insert(PlanKey::Renewal(meant));
+            return Plan::new(def, &self.fleet).map(Some);
         }
         let repeat = first.def().repeat().and_then(|it| file.repeated(it.number, &self.fleet));
         let repeat = repeat.ok_or_else(|| refusal("the plan is none of the file's repeats"))??;

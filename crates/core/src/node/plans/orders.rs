@@ -140,7 +140,8 @@ pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Optio
         Order::Cancel => orders.stops = Stops::cancel(id, known.stops.standing_retries()),
         Order::Retry => {
             orders.stops = Stops::retry(id, known.stops.standing_cancels());
-            if cell.takes_orders() {
+            // A repeat's next round has the failure too.
+            if cell.takes_orders() || cell.is_given_up() && !cell.is_replaced() {
                 orders.round = cell.round().retried_at(at);
                 fact.runs = cell.failures().filter_map(Run::retried).collect();
             }

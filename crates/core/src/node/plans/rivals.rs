@@ -1,13 +1,14 @@
 //! Noting which plans are [rivals](super::Directory::rivals), stopping those that are outvoted, and passing
 //! on their orders.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use rangemap::RangeMap;
 
 use super::PlansMut;
-use crate::ids::PlanId;
-use crate::ledger::task::{Orders, TaskCell};
+use crate::ids::{PlanId, ranges_of};
+use crate::ledger::task::{Orders, Round, TaskCell};
 use crate::ledger::undoing::Stops;
 use crate::node::directory::is_backed;
 use crate::node::signals::Signal;
@@ -127,15 +128,45 @@ impl PlansMut<'_> {
         }
     }
 
+    /// To a planner the rounds of a repeat are one, so each has the others' failures and retries. So too
+    /// their mismatches, where it does the same work.
+    fn copy_verdicts(&mut self, plan: PlanId, other: PlanId, tasks: Range<u32>) {
+        if !self.plans.other_rounds(plan).any(|it| it == other) {
+            return;
+        }
+        let [own, theirs] = [plan, other].map(|it| &self.plans[&it].plan);
+        let (changed, mut facts) =
+            (LazyCell::new(|| own.changed_since(theirs).unwrap_or_default()), Vec::new());
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|it| !it.1.closed) {
+            if cell.round() != Round::default() {
+                facts.push((tasks.clone(), TaskCell::of_round(cell.round())));
+            }
+            if cell.flagged() {
+                let alike = ranges_of(tasks.filter(|it| !changed.contains(it)));
+                let fact = TaskCell { mismatches: 2, ..TaskCell::default() };
+                facts.extend(alike.into_iter().map(|it| (it, fact.clone())));
+            }
+        }
+        for (tasks, fact) in facts {
+            for tasks in self.plans.namesakes(plan, tasks, other) {
+                self.cx.ledger.apply(other, tasks, |_, it| {
+                    (fact.flagged() || it.takes_orders() && !it.is_decided()).then(|| fact.clone())
+                });
+            }
+        }
+    }
+
     /// In both directions, since these tasks may have come later than the rivals' orders.
     fn share_with_rivals(&mut self, plan: PlanId, tasks: Range<u32>) {
         for rival in Vec::from_iter(self.plans.rivals(plan)) {
             if !self.plans.is_outvoted(rival) && self.plans.share_orders(plan, rival) {
                 self.copy_orders(plan, rival, tasks.clone(), Stops::of_file);
+                self.copy_verdicts(plan, rival, tasks.clone());
             }
             if !self.plans.is_outvoted(plan) && self.plans.share_orders(plan, rival) {
                 for theirs in self.plans.namesakes(plan, tasks.clone(), rival) {
-                    self.copy_orders(rival, plan, theirs, Stops::of_file);
+                    self.copy_orders(rival, plan, theirs.clone(), Stops::of_file);
+                    self.copy_verdicts(rival, plan, theirs);
                 }
             }
         }

@@ -89,9 +89,9 @@ impl PlansMut<'_> {
             return;
         }
         let mut next = self.cx.mission_time() + MINUTE;
+        self.read_filed_redos();
         if self.cx.has_looked_around() {
             next = Millis::MAX;
-            self.read_filed_redos();
             let findings = &mut Findings::default();
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);

@@ -27,7 +27,8 @@ impl Node {
     /// Oldest first.
     pub(in crate::node) fn deeds(&self, id: PlanId, plan: Option<&Plan>) -> Vec<Deed> {
         let rounds = [id].into_iter().chain(self.plans.other_rounds(id));
-        let of_planners = rounds.flat_map(|it| self.cx.ledger.deeds(it)).filter(|it| it.act != Act::Ran);
+        let of_planners =
+            rounds.flat_map(|it| self.cx.ledger.deeds(it)).filter(|it| it.act != Act::Ran);
         let mut deeds = Vec::from_iter(of_planners.cloned());
         if let Some(repeat) = plan.and_then(|plan| plan.def().repeat()) {
             let is_about_it =

@@ -234,7 +234,8 @@ impl Node {
         let mut found = None;
         for index in 0..new.task_count() {
             let is_as_full = |task: &TaskId| {
-                let has = || self.plans[&task.plan].plan.coverage(task.index, source).has;
+                let (edition, of) = (&self.plans[&task.plan], self.plans.source_of(task.plan));
+                let has = || edition.plan.coverage(task.index, &of.plan).has;
                 let is_sound =
                     node.withdrawal(*task).is_none() && node.flagged_input(*task).is_none();
                 serves(*task) && is_sound && has().is_superset(&new.coverage(index, source).has)

@@ -76,6 +76,14 @@ impl PlanDef {
         self.renewal().map(Renewal::untagged).unwrap_or_default()
     }
 
+    /// Those that a revision of a repeat was given, if it says.
+    pub fn substituted(&self) -> Option<&Renewal> {
+        self.keys.iter().find_map(|key| match key {
+            PlanKey::Substituted(renewal) => Some(renewal),
+            _ => None,
+        })
+    }
+
     pub fn round(&self) -> u32 {
         self.renewal().map_or(0, |it| it.round)
     }
@@ -100,6 +108,17 @@ impl Plan {
         let mut is_input = false;
         self.written_consumers(name, |_, _| is_input = true);
         is_input && self.producer(name).is_none()
+    }
+
+    /// The tasks that read otherwise than in that round of the repeat, at any depth.
+    pub fn changed_since(&self, round: &Self) -> Result<BTreeSet<u32>, PlanError> {
+        let all = [self, round].into_iter().filter_map(|it| it.def.renewal());
+        let written = all.flat_map(|it| it.substitutes.keys());
+        let mut readers = Vec::new();
+        for name in written.filter(|it| self.def.substitute(it) != round.def.substitute(it)) {
+            self.written_consumers(name, |tasks, _| readers.push(tasks));
+        }
+        self.with_dependents(readers.into_iter().flatten())
     }
 
     /// What it reads for an input as that is written.

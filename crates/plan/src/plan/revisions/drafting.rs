@@ -338,16 +338,17 @@ impl<'p> Drafting<'p> {
     }
 
     /// The inputs that have one of these tags in the file itself, or that it names though they are substitutes.
-    fn named_among(&self, tags: &BTreeSet<String>) -> Option<PlanKey> {
-        let mut named = Vec::new();
+    fn named_among(&self, tags: &BTreeSet<String>) -> impl Iterator<Item = PlanKey> + use<> {
+        let (mut named, mut tagged) = (Vec::new(), Vec::new());
         let may_have_any = !tags.is_empty() || self.file.def.renewal().is_some();
         for (index, &task) in (0..).zip(&self.own).take_while(|_| may_have_any) {
             for (position, input) in (0..).zip(self.file.inputs(task)) {
-                // One that gets a tag must go on following revisions.
                 let names_substitute = self.file.written_as(&input).any(|it| it != input)
-                    && self.file.written_input(task, position) == input
-                    && self.versions.current(&input).is_ok_and(|it| it == input);
-                if names_substitute
+                    && self.file.written_input(task, position) == input;
+                // One that gets a tag must go on following revisions.
+                if names_substitute && !self.versions.current(&input).is_ok_and(|it| it == input) {
+                    tagged.push([index, position]);
+                } else if names_substitute
                     || tags.iter().any(|tag| input.ends_with(tag))
                         && self.versions.all(&input).is_empty()
                 {
@@ -355,7 +356,8 @@ impl<'p> Drafting<'p> {
                 }
             }
         }
-        (!named.is_empty()).then_some(PlanKey::Named(named))
+        let tagged = (!tagged.is_empty()).then_some(PlanKey::Tagged(tagged));
+        (!named.is_empty()).then_some(PlanKey::Named(named)).into_iter().chain(tagged)
     }
 
     fn finish(
@@ -432,6 +434,10 @@ impl<'p> Drafting<'p> {
         let mut keys = self.file.def.keys.clone();
         keys.retain(|key| matches!(key, PlanKey::Home(_)));
         keys.extend(self.start().map(PlanKey::Start));
+        if let Some(mut given) = self.file.def.renewal().cloned() {
+            given.substitutes.retain(|written, _| self.file.is_written_input(written));
+            keys.insert(PlanKey::Substituted(given));
+        }
         let name = Series::Revisions.name(&self.relatives[&first].plan.def.name, number);
         let (digest, input_tags) = self.draft("@").map(|(draft, tags)| (draft.digest(), tags))?;
         keys.extend(self.named_among(&input_tags));

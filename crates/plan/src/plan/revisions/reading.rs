@@ -35,9 +35,9 @@ impl<'p> Versions<'p> {
         readers
     }
 
-    /// The tasks of a revision that read a version of the plain name because that round of a repeat did.
-    /// They correct its tasks, or are copies of those or of their corrections.
-    pub fn readers_after(&self, round: PlanId, plain: &str, id: PlanId) -> Vec<TaskId> {
+    /// The tasks of the revision `id` that were given a version of the plain name in that round of a repeat,
+    /// or in that correction of it. They are its tasks, or copies of those.
+    pub fn readers_after(&self, text: PlanId, plain: &str, id: PlanId) -> Vec<TaskId> {
         let (mut readers, Some(plan)) = (Vec::new(), self.plan(id)) else { return Vec::new() };
         for tag in plan.tags().iter().map(String::as_str).chain([""]) {
             let input = [plain, tag].concat();
@@ -45,8 +45,8 @@ impl<'p> Versions<'p> {
                 readers.extend(tasks.map(|index| TaskId { plan: id, index }).filter(|&task| {
                     let written = self.written(&Version::of(task, plan));
                     let is_named = written.plan.def.revision().is_some()
-                        && written.plan.is_named(written.task.index, position) == Some(true);
-                    written.written_for() == Some(round) && !is_named
+                        && written.plan.is_named(written.task.index, position).is_some();
+                    written.task.plan == text && written.written_for().is_some() && !is_named
                 }));
             });
         }
@@ -92,6 +92,21 @@ impl Version<'_> {
 }
 
 impl Plan {
+    /// Whether its own file has a task of this plain name.
+    pub fn has_own(&self, plain: &str) -> bool {
+        self.version_of(plain).is_some_and(|it| !self.is_follower(it))
+    }
+
+    /// Whether it reads a version of the plain name, or has been given a redo of that.
+    pub fn reads_for(&self, plain: &str) -> bool {
+        let mut is_read =
+            self.def.substituted().is_some_and(|it| it.substitutes.contains_key(plain));
+        for tag in self.tags().iter().map(String::as_str).chain([""]) {
+            self.consumers(&[plain, tag].concat(), |_, _| is_read = true);
+        }
+        is_read
+    }
+
     /// Whether a planner wrote the input's tag. `None` where the plan's [tags](Self::tags) tell that.
     pub(in crate::plan) fn is_named(&self, task: u32, position: u32) -> Option<bool> {
         let is_among = |inputs: &[[u32; 2]]| inputs.binary_search(&[task, position]).is_ok();

@@ -1,6 +1,6 @@
 //! Which tasks revisions have replaced, and which are built on those. A revision takes along only the
 //! readers that its node knew of, that follow the name, and that were neither cancelled nor withdrawn.
-//! Nor does a revision's copy of a repeat's task follow when the repeat is made again to read a redo.
+//! Nor does a revision's copy of a repeat's task follow a redo that comes before the repeat runs.
 //!
 //! That depends on the plans, on which are outvoted, and on how such redos stand. So when that changes,
 //! only they and those downstream are traced again.
@@ -16,9 +16,10 @@ use rangemap::{RangeMap, RangeSet};
 use super::alone;
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::{BatchId, Shard, ShardKey};
-use crate::node::directory::{KinWalk, Sources};
+use crate::node::directory::{Findings, InTime, KinWalk};
 use crate::node::inspect::Inspector;
 use crate::plan::{Outdated, Outline, Plan, Prefixes, Series, Versions};
+use crate::time::Millis;
 
 #[derive(Clone, Default)]
 pub(super) struct Outdating {
@@ -27,10 +28,11 @@ pub(super) struct Outdating {
     /// Revisions that were made apart have given their names several versions.
     pub forked: RangeSet<TaskId>,
     pub outdated: RangeMap<TaskId, Outdated>,
-    /// Those of them that read what their repeat has given up.
+    /// Those of them that read what their repeat is not meant to.
     pub left_behind: RangeSet<TaskId>,
-    /// The rounds of repeats that have been revised and have given up inputs, with what was known of the redos.
-    watched: BTreeMap<PlanId, Sources>,
+    /// The rounds of repeats that have been revised, with what was known of their redos, and the dates of all.
+    watched: BTreeMap<PlanId, InTime>,
+    redos: BTreeMap<PlanId, Millis>,
     /// The filed plans have been [surveyed](super::Survey), or traced.
     pub has_begun: bool,
     /// Those that it covers, and the same by their inputs.
@@ -56,10 +58,11 @@ pub(super) struct NewPlans {
     /// All of these, and those that tell how their inputs stand.
     plans: BTreeMap<PlanId, Arc<Plan>>,
     rivals: BTreeSet<(PlanId, PlanId)>,
-    /// The rounds that touched revisions go back to, each with an input that its repeat is no longer
-    /// meant to read, and the maker of that.
+    /// The rounds that touched revisions go back to, and their corrections, each with an input that its
+    /// repeat is not meant to read, and the maker of that.
     dropped_inputs: Vec<(PlanId, String, TaskId)>,
-    watched: BTreeMap<PlanId, Sources>,
+    watched: BTreeMap<PlanId, InTime>,
+    redos: BTreeMap<PlanId, Millis>,
     outvoted: BTreeSet<PlanId>,
     turns: usize,
 }
@@ -128,13 +131,16 @@ impl Inspector<'_> {
         if !plans.has_revisions() {
             return None;
         }
-        let has_new = plans.len() > known.plans.len() || turns != known.turns;
-        let unsettled = self.unsettled_repeats(known, (!has_new).then_some(version));
+        let redos = &plans.standing.redos;
+        let has_new =
+            plans.len() > known.plans.len() || turns != known.turns || *redos != known.redos;
+        let ids = plans.in_memory().map(|(id, _)| id).chain(plans.filed.ids());
+        let new = ids.take_while(|_| has_new).filter(|id| !known.plans.contains(id));
+        let new = BTreeSet::from_iter(new.copied());
+        let unsettled = self.unsettled_repeats(known, version, &new);
         if !has_new && unsettled.is_empty() {
             return None;
         }
-        let ids = plans.in_memory().map(|(id, _)| id).chain(plans.filed.ids());
-        let new = BTreeSet::from_iter(ids.filter(|id| !known.plans.contains(id)).copied());
         let outvoted = plans.outvoted_rivals();
         let (touched, around) = if known.plans.is_empty() {
             (new.clone(), Vec::new())
@@ -142,17 +148,19 @@ impl Inspector<'_> {
             self.reach(&(&(&new | &unsettled) | &(&outvoted ^ &known.outvoted)), known)
         };
         let (mut dropped_inputs, mut watched) = (Vec::new(), BTreeMap::new());
+        let (cx, mut findings) = (&self.node.cx, Findings::default());
         for round in BTreeSet::from_iter(touched.iter().flat_map(|&id| plans.revised_by(id))) {
-            let (cx, given_up) = (&self.node.cx, plans.inputs_given_up(round));
-            let Some(sources) = given_up.first().and_then(|_| plans.sources_in_time(cx, round))
-            else {
-                continue;
-            };
-            let meant = plans.meant_inputs(cx, round, &sources);
-            for (_, name) in given_up.into_iter().filter(|it| meant.read_for(&it.0) != it.1) {
-                dropped_inputs.extend(plans.producer_of(&name).map(|maker| (round, name, maker)));
+            let Some(in_time) = plans.in_time(cx, round, None) else { continue };
+            if let Some(meant) = plans.meant_inputs(cx, (round, None), &in_time, &mut findings) {
+                let mut texts = plans.series(round, Series::Revisions).0;
+                texts.retain(|&it| plans.revision(it).is_some_and(|it| it.of == round));
+                for text in texts.into_iter().chain([round]) {
+                    for name in plans.inputs_not_meant(text, &meant) {
+                        dropped_inputs.extend(plans.producer_of(&name).map(|it| (text, name, it)));
+                    }
+                }
             }
-            watched.insert(round, sources);
+            watched.insert(round, in_time);
         }
         let needed = new.iter().chain(&touched).chain(&around);
         Some(NewPlans {
@@ -160,6 +168,7 @@ impl Inspector<'_> {
             rivals: self.rivals_of(touched.iter().chain(&around).copied()),
             dropped_inputs,
             watched,
+            redos: redos.clone(),
             new,
             touched,
             outvoted,
@@ -167,22 +176,41 @@ impl Inspector<'_> {
         })
     }
 
-    /// The watched rounds whose redos stand otherwise now. With a version, only the ledger has changed since that.
-    fn unsettled_repeats(&self, known: &Outdating, version: Option<u64>) -> BTreeSet<PlanId> {
+    /// The watched rounds whose redos stand otherwise since that version. Most are filed, and are not read.
+    fn unsettled_repeats(
+        &self,
+        known: &Outdating,
+        version: u64,
+        new: &BTreeSet<PlanId>,
+    ) -> BTreeSet<PlanId> {
         let (cx, plans) = (&self.node.cx, &self.node.plans);
-        let bears_on_any = |key, _: &Shard| match key {
-            ShardKey::Tasks(BatchId { plan, .. }) | ShardKey::Deeds(plan) => {
-                known.watched.values().any(|it| it.depend_on(plan))
-            }
-            _ => false,
-        };
-        if known.watched.is_empty()
-            || version.is_some_and(|it| cx.ledger.changed_in_memory(it, bears_on_any).is_empty())
-        {
+        let redos = &plans.standing.redos;
+        if known.watched.is_empty() || redos.is_empty() {
             return BTreeSet::new();
         }
-        let differs =
-            |it: &(&PlanId, &Sources)| plans.sources_in_time(cx, *it.0).as_ref() != Some(it.1);
+        let (mut ordered, mut dated) = (BTreeSet::new(), BTreeSet::new());
+        let may_tell = |key, _: &Shard| matches!(key, ShardKey::Tasks(_) | ShardKey::Deeds(_));
+        for (key, _) in cx.ledger.changed_in_memory(version, may_tell) {
+            match key {
+                ShardKey::Tasks(BatchId { plan, .. }) => ordered.extend([plan]),
+                ShardKey::Deeds(plan) => dated.extend(plans.rivals(plan).chain([plan])),
+                _ => {}
+            }
+        }
+        let news = redos.iter().filter(|(id, date)| known.redos.get(id) != Some(date));
+        let dates = news.flat_map(|(id, date)| known.redos.get(id).into_iter().chain([date]));
+        let earliest = match dated.iter().any(|it| plans.standing.files.contains_key(&it.0)) {
+            true => 0,
+            false => dates.copied().min().unwrap_or(Millis::MAX),
+        };
+        let has_revision = new.iter().any(|&it| plans.revision(it).is_some());
+        let differs = |&(&round, was): &(&PlanId, &InTime)| {
+            let may_differ = earliest < was.until
+                || dated.contains(&round)
+                || has_revision && was.sources.has_redos()
+                || ordered.iter().chain(&dated).any(|&it| was.sources.depend_on(it));
+            may_differ && plans.in_time(cx, round, None).as_ref() != Some(was)
+        };
         known.watched.iter().filter(differs).map(|it| *it.0).collect()
     }
 
@@ -242,6 +270,7 @@ impl NewPlans {
         (traced.outvoted, traced.turns) = (self.outvoted.clone(), self.turns);
         traced.watched.retain(|id, _| !self.touched.contains(id));
         traced.watched.extend(self.watched.clone());
+        traced.redos.clone_from(&self.redos);
         for (&id, plan) in self.plans.iter().filter(|it| self.new.contains(it.0)) {
             traced.cover(id, plan);
         }
@@ -305,7 +334,7 @@ impl NewPlans {
                 editions.insert(plan.outputs_outline(), id);
             }
         }
-        for &(round, ref name, input) in &self.dropped_inputs {
+        for &(text, ref name, input) in &self.dropped_inputs {
             // A tag only lengthens the name.
             for id in BTreeSet::from_iter(readers.around(name.as_bytes())) {
                 let plan = &self.plans[&id];
@@ -313,7 +342,7 @@ impl NewPlans {
                     continue;
                 };
                 let input = versions.latest(name).ok().flatten().map_or(input, |it| it.task);
-                let readers = versions.readers_after(round, name, id).into_iter();
+                let readers = versions.readers_after(text, name, id).into_iter();
                 for reader in readers.filter(|it| !replaced.contains(it)) {
                     outdated.insert(alone(reader), Outdated { input, reader, is_named: false });
                     left_behind.insert(alone(reader));

@@ -4,14 +4,13 @@
 //! [rival](crate::node::plans::rivals) of a later round, unless a witness has voted for a result of it. So
 //! its outputs keep their names, and only one of its plans has any accepted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::ids::PlanId;
-use crate::ledger::task::TaskCell;
-use crate::node::directory::{Entry, Findings, KinWalk, is_backed};
+use crate::node::directory::{Entry, Findings};
 use crate::node::plans::PlansMut;
-use crate::plan::{Plan, Renewal, StandingId};
+use crate::plan::{Renewal, StandingId};
 
 impl PlansMut<'_> {
     /// Takes note of a plan that has just been taken up, if repeats may have to read its results.
@@ -82,7 +81,7 @@ impl PlansMut<'_> {
                 Some((same, renewal)) if same == sources => renewal,
                 _ => self.plans.renewal(self.cx, &old, &old, &sources, findings),
             };
-            if !self.would_read_otherwise(id, &renewal) && !self.copies_miss_redo(id, &renewal)
+            if !self.would_read_otherwise(id, &renewal)
                 || self.plans.limit_passed_by(old.memory_bytes()).is_some()
             {
                 wanted.insert(id, (sources, renewal));
@@ -119,26 +118,5 @@ impl PlansMut<'_> {
             });
             is_read
         })
-    }
-
-    /// Whether a redo comes in time for the copies that revisions have made of the repeat's tasks. It takes
-    /// none along, so a round has to record that. As for the repeat itself, a vote makes it too late.
-    fn copies_miss_redo(&self, id: PlanId, renewal: &Renewal) -> bool {
-        let repeat = &self.plans[&id].plan;
-        if repeat.def().redos_read() == renewal.untagged() {
-            return false;
-        }
-        let revisions = BTreeSet::from_iter(KinWalk::default().next_of_kin(self.plans, id));
-        let any_copy = |test: fn(&TaskCell) -> bool| {
-            revisions.iter().any(|&of| {
-                let Some(revision) = self.plans.revision(of) else { return false };
-                let plan: &Plan = &self.plans[&of].plan;
-                let own = if self.plans.first_of(of) == id { revision.own } else { 0 };
-                let cells = self.cx.ledger.tasks(of, 0..plan.task_count());
-                let mut tasks = cells.filter(|it| test(it.1)).flat_map(|it| it.0);
-                tasks.any(|task| task < own || repeat.producer(&plan.plain_name(task)).is_some())
-            })
-        };
-        any_copy(|it| !it.cancelled() && !is_backed(it)) && !any_copy(is_backed)
     }
 }

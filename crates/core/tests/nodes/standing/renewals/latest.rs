@@ -1,5 +1,6 @@
 //! Which of an input's revisions and redos the coming repeats read, and which a release leaves for them.
 
+mod kept;
 mod missed;
 
 use corvid_core::ids::NodeId;

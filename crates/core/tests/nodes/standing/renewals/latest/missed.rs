@@ -57,7 +57,7 @@ impl Maps {
     fn run(&mut self, sol: u32) {
         let frame = self.single(&format!("frame/{sol}"));
         self.story.bench.submit(0, &frame);
-        pass(&mut self.story.bench, 25 * u64::from(sol));
+        pass(&mut self.story.bench, 25 * u64::from(sol) + 1);
         assert!(self.story.bench.accepted.contains_key(&self.map(sol)));
     }
 
@@ -161,7 +161,74 @@ fn a_repeat_that_has_begun_is_marked_unless_it_ran_before_the_redo() {
     }
 }
 
-/// The correction does not record that it names the redo, as that has a revision. Nor did release 0.7.0.
+#[test]
+fn a_revision_falls_back_on_a_redo_that_no_round_has_read() {
+    let mut maps = Maps::new();
+    maps.story.redo("table", "good");
+    maps.story.redo("table", "bad");
+    assert_eq!(maker(&maps.story.bench, "map/8/1"), None);
+    maps.run(8);
+    maps.story.withdraw("bad/table");
+    maps.revise("map/8/1", maps.file("table", "usual"));
+    maps.is(8, "good/table", false);
+}
+
+#[test]
+fn a_correction_that_has_waited_for_sols_is_marked() {
+    let mut maps = Maps::new();
+    maps.correct(0);
+    pass(&mut maps.story.bench, 4 * 25);
+    maps.story.redo("table", "fix");
+    maps.run(0);
+    maps.is(0, "table", true);
+    maps.story.redo("table", "too-late");
+    maps.correct(0);
+    maps.is(0, "fix/table", false);
+}
+
+#[test]
+fn an_input_that_only_a_correction_has_is_chosen_like_the_others() {
+    let mut maps = Maps::new();
+    maps.revise("map/2/1", maps.file("flat", "special"));
+    maps.story.redo("flat", "fix");
+    maps.is(2, "flat", true);
+    maps.revise("map/2/1", maps.file("flat", "special"));
+    maps.is(2, "fix/flat", false);
+    maps.story.redo("flat", "second");
+    maps.is(2, "fix/flat", true);
+}
+
+#[test]
+fn the_revision_of_a_cancelled_repeat_reads_the_redo() {
+    let mut maps = Maps::new();
+    let task = maps.map(0);
+    let order = Command::Order { plan: task.plan, tasks: vec![task.alone()], order: Order::Cancel };
+    maps.story.bench.command(0, order).unwrap();
+    maps.story.redo("table", "fix");
+    maps.correct(0);
+    maps.is(0, "fix/table", false);
+}
+
+#[test]
+fn a_redo_is_in_time_by_its_date_whoever_had_heard_of_it() {
+    for is_first in [true, false] {
+        let mut maps = Maps::new();
+        maps.correct(0);
+        isolate(&mut maps.story.bench, &[5]);
+        if !is_first {
+            maps.run(0);
+        }
+        maps.story.redo_at(5, "table", "fix", &[]);
+        if is_first {
+            maps.run(0);
+        }
+        maps.story.bench.link_all();
+        pass(&mut maps.story.bench, 1);
+        maps.is(0, "table", is_first);
+    }
+}
+
+/// The redo that the correction names has a revision, so its name gets a tag.
 fn naming_a_redo() -> Maps {
     let mut maps = Maps::new();
     maps.story.redo("table", "fix");
@@ -171,15 +238,36 @@ fn naming_a_redo() -> Maps {
     maps
 }
 
+/// Release 0.7.0 recorded neither that a correction names a redo, nor what it was given.
+fn as_of_an_earlier_release() -> Maps {
+    let mut maps = Maps::new();
+    maps.story.redo("table", "fix");
+    let (def, bench) = (maps.file("fix/table", "special"), &maps.story.bench);
+    let file = Plan::new(def, &bench.fleet).unwrap();
+    let kin = bench.hosts[0].node.inspect(0).kin(maps.map(2).plan, Some(&file)).unwrap();
+    let mut def = kin.revise(&file).unwrap().plan.unwrap().into_def();
+    def.keys.retain(|key| !matches!(key, PlanKey::Named(_) | PlanKey::Substituted(_)));
+    let id = maps.story.bench.submit(0, &def);
+    maps.story.sign(0, id);
+    maps.story.redo("table", "second");
+    maps
+}
+
 #[test]
 fn revising_again_ends_the_mark_of_a_correction_that_names_a_redo() {
-    let mut maps = naming_a_redo();
+    let mut maps = as_of_an_earlier_release();
     maps.revise("map/2/1", maps.file("fix/table", "special"));
     maps.is(2, "fix/table", false);
 }
 
 #[test]
 #[should_panic(expected = r#"left: ("fix/table", true)"#)]
-fn known_issue_a_correction_that_names_a_revised_redo_is_not_marked() {
+fn known_issue_a_named_redo_of_an_earlier_release_is_not_marked() {
+    let mut maps = as_of_an_earlier_release();
+    maps.is(2, "fix/table", false);
+}
+
+#[test]
+fn a_correction_that_names_a_revised_redo_is_not_marked() {
     naming_a_redo().is(2, "fix/table", false);
 }
