@@ -40,7 +40,7 @@ impl OtherRounds {
 
 impl AcceptanceMut<'_> {
     pub(super) fn other_rounds(&self, plan: PlanId, tasks: Range<u32>) -> OtherRounds {
-        let (mut found, ledger, plans) = (OtherRounds::default(), &self.cx.ledger, &*self.plans);
+        let (mut found, ledger, plans) = (OtherRounds::default(), &self.cx.ledger, self.plans);
         if plans.as_remade(plan) != plan {
             found.may_succeed.extend((!tasks.is_empty()).then_some(tasks));
             return found;

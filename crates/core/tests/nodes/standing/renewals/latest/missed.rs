@@ -210,6 +210,28 @@ fn the_revision_of_a_cancelled_repeat_reads_the_redo() {
 }
 
 #[test]
+fn a_file_that_does_not_repeat_mends_the_mark_too() {
+    let mut maps = missed();
+    let map = block("map/2", 1, &["table", "mask", "frame/2"], false);
+    maps.revise("map/2/1", PlanDef { name: "daily-2".into(), ..plan(0..4, vec![map]) });
+    maps.is(2, "fix/table", false);
+}
+
+#[test]
+fn the_mark_outlasts_filing_and_a_restart() {
+    let mut maps = missed();
+    pass(&mut maps.story.bench, 3 * 25);
+    maps.story.redo("table", "too-late");
+    pass(&mut maps.story.bench, 3 * 25);
+    maps.story.bench.restart(3, maps.story.bench.hosts[3].disk.clone());
+    maps.taint = Arc::default();
+    maps.is(2, "table", true);
+    maps.story.bench.link_all();
+    maps.correct(2);
+    maps.is(2, "fix/table", false);
+}
+
+#[test]
 fn a_redo_is_in_time_by_its_date_whoever_had_heard_of_it() {
     for is_first in [true, false] {
         let mut maps = Maps::new();
