@@ -28,6 +28,8 @@ All were traced on 5a9f84ea, and are this bug. In each, the task names one host,
 | 3045130017 | A wrong one, another, and the first again | The second | The equal ones |
 | 2040000056 | Five, of which the second and the last are equal and wrong | The second | The equal ones |
 
+So is 3045160040, traced on b518101f. Two tasks may run only on the stuck lander. One had three runs and the other four, of which two gave the wrong bytes that were accepted. That node knew of no verdict. Seed 2345160088 has the same message and a stuck sole host, but was not traced.
+
 ## Tried: evidence from the host's other work
 
 The argument above looks at one task. Other nodes may know more of the host, so [a patch](sole-host-with-a-stuck-bit.patch) on 31fa8eb3 lets their cards decide whether it may outvote itself.

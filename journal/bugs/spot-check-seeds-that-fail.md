@@ -79,6 +79,20 @@ Such checks also count as separate evidence. Whether that can blame a sound node
 
 **Tests.** `a_process_is_not_checked_once_for_each_of_its_outputs`, and `a_pardon_of_one_node_does_not_have_another_s_results_checked_again` in distrusts.rs.
 
+**Again, in seed 2345160031.** A rover that wavered had deleted the three outputs of a process in doubt, and kept their prints. A check compares with those too, but only stored outputs counted as tried, so each got four runs.
+Both now ask `can_check`. `nor_is_one_whose_outputs_are_deleted` failed before.
+
+## A check gives way again and again
+
+**Seed 2045160089.** A rover with one slot and a backlog began one check nine times in two hours. Each time it was stopped after 5 to 11 minutes, which took over half of the slot's time.
+
+**Cause.** A check that has waited in vain for an idle slot takes one from work that seems in no hurry, and gives way if that changes. It then waited the same five minutes, however often that had happened.
+
+**Fix.** It waits four times as long each time, and still takes any idle slot. `a_check_that_keeps_giving_way_leaves_the_slot_to_waiting_work` failed before.
+Dropping such a check would spare long tasks all checks, and taking only idle slots would end them on a busy node after one setback.
+
+**Cost.** On a node that is never idle and often has urgent work, an inquiry waits for its slowest check.
+
 ## Nodes whose runs are unsure
 
 **A stuck bit on such a node was never found.** It made no checks, so it had no card, and others checked only nodes that had one. Mending that changed nothing, as before.

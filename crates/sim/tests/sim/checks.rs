@@ -602,3 +602,62 @@ fn a_process_is_not_checked_once_for_each_of_its_outputs() {
     world.run_until(12 * HOUR).unwrap();
     audited(world);
 }
+
+/// As in seed 2345160031. The rover has only the prints of its earlier results when it is found faulty.
+#[test]
+fn nor_is_one_whose_outputs_are_deleted() {
+    let keys = String::from_iter((1..=3).map(|k| format!("outputs.o{k} = {{ size = '1 kB' }}\n")));
+    let later = "[[submit]]\nat = '3h'\nnode = 'lander-1'\nplan = 'later.toml'\n\
+                 [[release]]\nat = '30m'\nnode = 'rover-1'\nprefix = 'own/'";
+    let script = script().submit("rover-1", &tasks("own", 2, &(keys + "nodes = ['rover-1']")));
+    let plan = format!("name = 'later'\n{}", tasks("t", 600, ONE_OUTPUT));
+    let mut world = linked(script.with(later).file("later.toml", &plan), Options::default());
+    world.run_until(3 * HOUR).unwrap();
+    assert!(view(&world, BAD).copies("own/1/o1").is_empty());
+    world.inject(BAD, spoils(1.0));
+    await_verdict(&mut world, 6 * HOUR).unwrap();
+    world.run_for(3 * HOUR).unwrap();
+    audited(world);
+}
+
+/// As in seed 2045160089. The check takes an hour, and urgent work comes every half hour.
+#[test]
+fn a_check_that_keeps_giving_way_leaves_the_slot_to_waiting_work() {
+    let keys = |priority| format!("{ONE_OUTPUT}\ndeadline = '30 sol'\npriority = {priority}");
+    let plan = tasks("t", 50, &keys(5)).replace("'1m'", "'1h'")
+        + &tasks("b", 900, &keys(0)).replace("'work'", "'other'");
+    let keys = "storage = '64 GB'\nslots = 1\n[kind.other]\nsynthetic = true";
+    let rover = Script::new().nodes("rover", 1, keys);
+    let mut script = rover.submit("rover-1", &plan);
+    for k in 0..24 {
+        let (at, name) = (3010 + 30 * k, format!("u{k}"));
+        let urgent = tasks(&name, 1, &format!("{ONE_OUTPUT}\npriority = 9\ndeadline = '5m'"));
+        let submit = format!("[[submit]]\nat = '{at}m'\nnode = 'rover-1'\nplan = '{name}.toml'");
+        script = script
+            .with(&submit)
+            .file(&format!("{name}.toml"), &format!("name = '{name}'\n{urgent}"));
+    }
+    let mut world = script.start_exactly(Options::default());
+    world.run_until(80 * HOUR).unwrap();
+    let checks = view(&world, BAD).checks().remove(&BAD).unwrap();
+    assert!(checks.iter().any(|it| it.kind == "work" && it.agreed == 1), "{checks:?}");
+    audited(world);
+}
+
+/// The lander alone can check them, and cannot tell their faults from a passing one of its own.
+#[test]
+#[should_panic(expected = "are flagged or in doubt")]
+fn known_issue_results_that_a_check_has_contradicted_are_marked_though_nobody_is_blamed() {
+    let mut world = linked(script().submit("lander-1", &shares(1..=4, 2000)), Options::default());
+    for node in [BAD, NodeId(1)] {
+        world.inject(node, FaultKind::StuckBit { share: 1.0, lasting: 9 * SOL });
+    }
+    world.run_until(12 * HOUR).unwrap();
+    let view = view(&world, HOME);
+    let differed: u32 = [BAD, NodeId(1)].iter().map(|it| view.checks()[it][0].differed).sum();
+    let plan = world.plan_id(0).unwrap();
+    let tasks = (0..8000).map(|index| TaskId { plan, index });
+    let marked = tasks.filter(|&it| view.is_flagged(it) || view.is_in_doubt(it)).count();
+    assert!(differed > 10);
+    assert!(marked >= differed as usize, "{marked} of {differed} are flagged or in doubt");
+}

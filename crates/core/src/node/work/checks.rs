@@ -79,6 +79,8 @@ pub struct Check {
     given: Vec<Vec<Hash>>,
     /// When its first run was counted, in mission time.
     counted: Option<Millis>,
+    /// How often it has had to give way.
+    setbacks: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,13 +94,16 @@ pub struct Expected {
 
 impl Check {
     fn new((task, run): (TaskId, RunId), purpose: Purpose, patient_until: Millis) -> Self {
-        let (expected, given, counted) = Default::default();
-        Self { task, run, purpose, patient_until, expected, given, counted }
+        let (expected, given, counted, setbacks) = Default::default();
+        Self { task, run, purpose, patient_until, expected, given, counted, setbacks }
     }
 
     /// After it has had to give way. It begins anew, since its runs must be close together.
+    /// What it has run is lost, so it waits four times as long for an idle slot each time.
     pub fn put_off(self, now: Millis) -> Self {
-        Self::new((self.task, self.run), self.purpose, now + picking::HELPING_PATIENCE)
+        let patience = picking::HELPING_PATIENCE.saturating_mul(4u64.saturating_pow(self.setbacks));
+        let anew = Self::new((self.task, self.run), self.purpose, now.saturating_add(patience));
+        Self { setbacks: self.setbacks + 1, ..anew }
     }
 
     /// The outputs that these hashes do, or do not, bear out.

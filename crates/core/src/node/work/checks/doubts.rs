@@ -38,6 +38,7 @@ pub struct Doubts {
     round_at: Millis,
     /// When checks were last seen to be at work on them.
     pub(super) progressed: Option<Millis>,
+    changes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +58,15 @@ impl Doubts {
     fn has_seen_all(&self) -> bool {
         self.unopened.is_empty() && self.unseen.is_empty()
     }
+
+    fn lists(&self, task: TaskId) -> bool {
+        self.open.get(&task).is_some_and(|it| it.seen.is_some())
+    }
+
+    fn clear(&mut self) {
+        let changes = self.changes + u64::from(!self.open.is_empty());
+        *self = Self { changes, ..Self::default() };
+    }
 }
 
 impl Checks {
@@ -64,6 +74,11 @@ impl Checks {
     pub fn results_in_doubt(&self) -> impl Iterator<Item = (TaskId, NodeId)> {
         let accepted = self.doubts.open.iter().filter(|it| it.1.seen.is_some());
         accepted.map(|(&task, doubt)| (task, doubt.run.start.node))
+    }
+
+    /// It rises whenever those change.
+    pub fn changes_of_doubt(&self) -> u64 {
+        self.doubts.changes
     }
 }
 
@@ -81,7 +96,7 @@ impl WorkMut<'_> {
         let faults = self.work.checks.faulty.iter().filter_map(|&it| self.cx.ledger.fault(it));
         match faults.map(|it| it.since).min() {
             Some(since) => self.begin_round(Vec::from_iter(self.plans.filed.since(since))),
-            None => self.work.checks.doubts = Doubts::default(),
+            None => self.work.checks.doubts.clear(),
         }
     }
 
@@ -128,7 +143,11 @@ impl WorkMut<'_> {
             }
             effort += suspects.len() as u32;
             for index in suspects {
-                self.look_at(TaskId { plan, index }, &mut posts);
+                let task = TaskId { plan, index };
+                let was_listed = self.work.checks.doubts.lists(task);
+                self.look_at(task, &mut posts);
+                let doubts = &mut self.work.checks.doubts;
+                doubts.changes += u64::from(doubts.lists(task) != was_listed);
             }
         }
         // One question wakes a filed plan on the nodes that could date all of its results.
@@ -205,7 +224,7 @@ impl WorkMut<'_> {
                 continue;
             }
             for output in self.outputs_with(task).into_iter().chain([task]) {
-                let is_compared = output == task || self.lookup().result_of(output, run).is_some();
+                let is_compared = output == task || self.can_check(output, run);
                 if let Some(doubt) = self.work.checks.doubts.open.get_mut(&output) {
                     doubt.is_tried |= is_compared;
                 }
