@@ -25,6 +25,30 @@ pub struct Drafts {
     begun: u64,
     /// Each finished draft, its destination, and whether it may replace a file.
     finished: Vec<(PathBuf, PathBuf, bool)>,
+    placed: Placed,
+}
+
+/// The files that hold what was asked for, by device and inode. A disk can take two paths for one in
+/// more ways than can be foreseen, and one result must not replace another then.
+#[derive(Default)]
+struct Placed(HashMap<(u64, u64), PathBuf>);
+
+impl Placed {
+    /// `None` for a file with several links, of which one can be replaced alone.
+    fn identity(path: &Path) -> Option<(u64, u64)> {
+        let found = path.symlink_metadata().ok().filter(|it| it.nlink() == 1)?;
+        Some((found.dev(), found.ino()))
+    }
+
+    fn note(&mut self, path: &Path) {
+        self.0.extend(Self::identity(path).map(|it| (it, path.to_owned())));
+    }
+
+    /// Another path of the same file. An inode's number may have been given anew since.
+    fn alias(&self, path: &Path) -> Option<&PathBuf> {
+        let identity = Self::identity(path)?;
+        self.0.get(&identity).filter(|it| *it != path && Self::identity(it) == Some(identity))
+    }
 }
 
 /// It is locked while in use, so a later command can tell one that was left behind.
@@ -100,6 +124,7 @@ impl Drafts {
             let (shown, is_like) = (destination.display(), existing.is_dir() == content.tree);
             let is_like = is_like && (existing.is_dir() || existing.is_file());
             if is_like && draft.is_in_place(content)? {
+                self.placed.note(&destination);
                 return Ok(());
             } else if content.tree || !is_like {
                 bail!("{shown} is in the way");
@@ -132,13 +157,20 @@ impl Drafts {
             Some(draft) => File::open(draft)?.sync_all().context("cannot sync what was written")?,
             None => self.sync()?,
         }
-        let place = |(draft, destination, replace): &(PathBuf, PathBuf, bool)| {
+        let mut place = |(draft, destination, replace): &(PathBuf, PathBuf, bool)| {
             // Another command may have written there since, or the disk may take two names for one.
-            if !replace && destination.exists() {
-                ensure!(hash_of(draft)? == hash_of(destination)?, "{destination:?} is in the way");
-                return Ok(());
+            let alias = replace.then(|| self.placed.alias(destination)).flatten();
+            if (!replace || alias.is_some()) && destination.exists() {
+                return match alias {
+                    _ if hash_of(draft)? == hash_of(destination)? => Ok(()),
+                    Some(other) => bail!("{destination:?} and {other:?} are one file on this disk"),
+                    None => bail!("{destination:?} is in the way"),
+                };
             }
-            fs::rename(draft, destination).with_context(|| format!("cannot write {destination:?}"))
+            fs::rename(draft, destination)
+                .with_context(|| format!("cannot write {destination:?}"))?;
+            self.placed.note(destination);
+            Ok(())
         };
         Ok(finished
             .into_iter()

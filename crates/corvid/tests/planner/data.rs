@@ -269,3 +269,28 @@ fn a_neighbours_disk_is_as_fresh_as_the_contact() {
     basin.put("r2", "frame", "pixels");
     basin.until("r1", "nodes --json", |ran| ran.json()["answer"][1]["used_bytes"] == 6);
 }
+
+/// A link makes one file of two names, as a disk does that merges Unicode forms.
+#[test]
+fn force_replaces_no_result_by_another_that_the_disk_gives_the_same_file() {
+    let basin = Basin::of(3);
+    let blocks = [("a/x", "copy", "inputs = ['one']"), ("b/x", "copy", "inputs = ['two']")];
+    for name in ["one", "two"] {
+        basin.put("r1", name, name);
+    }
+    basin.submit("r1", "p", &blocks).exits(0);
+    basin.run("r1", "wait p --timeout 2m").exits(0);
+    std::fs::create_dir_all(basin.path("out/a")).unwrap();
+    std::os::unix::fs::symlink("a", basin.path("out/b")).unwrap();
+    basin.write("out/a/x", "stale");
+    for _ in 0..2 {
+        basin.run("r1", "get --plan p -o out --force").exits(1).says("are one file");
+        assert_eq!(basin.read("out/a/x"), "one");
+    }
+    // Two links to a file can part.
+    std::fs::remove_file(basin.path("out/b")).unwrap();
+    std::fs::create_dir(basin.path("out/b")).unwrap();
+    std::fs::hard_link(basin.path("out/a/x"), basin.path("out/b/x")).unwrap();
+    basin.run("r1", "get --plan p -o out --force").exits(0);
+    assert_eq!(["out/a/x", "out/b/x"].map(|it| basin.read(it)), ["one", "two"]);
+}
