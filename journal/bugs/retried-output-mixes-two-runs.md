@@ -11,7 +11,7 @@ Outputs of two runs were accepted with no flag, and `lineage` gave them one run 
 Run ids are counted for the whole process. The list of outputs that a start has made is gone.
 
 **What stays.** A small sibling whose task is still open is stored as before, since that can keep a wrong result from being accepted at all. A fingerprint flags only after acceptance.
-A file that one run makes and another leaves out is not flagged.
+A file that one run makes and another leaves out [is flagged too](known-mismatch-not-flagged.md#sealed-inputs-and-a-file-that-one-run-leaves-out).
 
 **Test.** `a_run_for_a_retried_output_flags_a_sibling_of_any_size_that_it_does_not_match` in crates/sim/tests/sim/outputs.rs.
 

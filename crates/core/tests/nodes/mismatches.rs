@@ -17,36 +17,63 @@ fn is_flagged(bench: &Bench, task: TaskId) -> bool {
     bench.hosts[0].node.ledger().task(task).unwrap().flagged()
 }
 
+/// Which of a mesh and its note are flagged, once only the note of a second run has come home.
+/// A seal may list so many of the mesh's two inputs under `raw/`.
+fn flags_by_lineage(differs: bool, gather: bool, sealed: Option<usize>) -> [bool; 2] {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let mesh = BlockDef { gather, ..block("mesh", 1, &["frame", "raw/1", "raw/2"], false) };
+    let blocks = [mesh, block("note", 1, &["mesh/1"], false)];
+    let plan = bench.submit(0, &plan(0..4, blocks.map(|it| on(5, it)).into()));
+    for name in ["raw/1", "raw/2"].into_iter().take(sealed.unwrap_or(2)) {
+        bench.put(0, name, "raw");
+        bench.put(5, name, "raw");
+    }
+    bench.drain();
+    if sealed.is_some() {
+        let seal = Sealing { prefix: "raw/".into(), empty: false, partial: true };
+        bench.command(0, Command::Seal(seal)).unwrap();
+    }
+    bench.run_until(|bench| bench.now > 10 * MINUTE);
+    isolate(&mut bench, 5);
+    bench.slow_jobs = true;
+    bench.put(5, "frame", "frame");
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+    bench.finish(5, differs);
+    // The note then goes into another pack.
+    bench.link(5, 4);
+    bench.cut(5, 4);
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+    bench.finish(5, false);
+    bench.slow_jobs = false;
+    bench.put(0, "frame", "frame");
+    assert!(bench.run_until(|bench| bench.finals.len() == 2));
+    let has_mesh = |record: &Record| matches!(record, Record::Pack(pack) if pack.items.iter().any(|it| &*it.name == "mesh/1"));
+    bench.hosts[5].disk.retain(|_, record| !has_mesh(record));
+    bench.restart(5, bench.hosts[5].disk.clone());
+    bench.link(5, 0);
+    assert!(bench.run_until(|it| it.hosts[0].node.inspect(0).copies("note/1").len() == 2));
+    [0, 1].map(|index| is_flagged(&bench, TaskId { plan, index }))
+}
+
 #[test]
 fn a_differing_run_is_flagged_when_only_a_result_that_read_it_arrives() {
     for (differs, gather) in [(true, false), (false, false), (true, true)] {
-        let mut bench = Bench::new();
-        bench.link_all();
-        let mesh = BlockDef { gather, ..block("mesh", 1, &["frame"], false) };
-        let blocks = [mesh, block("note", 1, &["mesh/1"], false)];
-        let plan = bench.submit(0, &plan(0..4, blocks.map(|it| on(5, it)).into()));
-        bench.run_until(|bench| bench.now > 10 * MINUTE);
-        isolate(&mut bench, 5);
-        bench.slow_jobs = true;
-        bench.put(5, "frame", "frame");
-        assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-        bench.finish(5, differs);
-        // The note then goes into another pack.
-        bench.link(5, 4);
-        bench.cut(5, 4);
-        assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-        bench.finish(5, false);
-        bench.slow_jobs = false;
-        bench.put(0, "frame", "frame");
-        assert!(bench.run_until(|bench| bench.finals.len() == 2));
-        let has_mesh = |record: &Record| matches!(record, Record::Pack(pack) if pack.items.iter().any(|it| &*it.name == "mesh/1"));
-        bench.hosts[5].disk.retain(|_, record| !has_mesh(record));
-        bench.restart(5, bench.hosts[5].disk.clone());
-        bench.link(5, 0);
-        assert!(bench.run_until(|it| it.hosts[0].node.inspect(0).copies("note/1").len() == 2));
-        let flags = [0, 1].map(|index| is_flagged(&bench, TaskId { plan, index }));
-        assert_eq!(flags, [differs, false]);
+        assert_eq!(flags_by_lineage(differs, gather, None), [differs, false]);
     }
+}
+
+#[test]
+fn so_is_that_of_a_gather_whose_inputs_a_seal_lists() {
+    for differs in [true, false] {
+        assert_eq!(flags_by_lineage(differs, true, Some(2)), [differs, false]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "not flagged")]
+fn known_issue_so_is_that_of_a_gather_with_an_input_that_a_seal_leaves_out() {
+    assert!(flags_by_lineage(true, true, Some(1))[0], "not flagged");
 }
 
 #[test]

@@ -165,8 +165,7 @@ impl AcceptanceMut<'_> {
     fn may_have_been_void(&self, name: &str) -> bool {
         let was_skipped =
             |task| self.cx.ledger.task(task).is_none_or(|it| it.skip() != Skip::NEVER);
-        self.lookup().seals_over(name).next().is_some()
-            || self.plans.producers(name).any(was_skipped)
+        self.lookup().left_out(name).is_some() || self.plans.producers(name).any(was_skipped)
     }
 
     /// Publishes whether two plans' accepted results of the name are equal. Tells whether that is known.

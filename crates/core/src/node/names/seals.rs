@@ -72,7 +72,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// A sealed prefix whose list leaves this name out.
-    pub(super) fn left_out(self, name: &str) -> Option<&'a str> {
+    pub fn left_out(self, name: &str) -> Option<&'a str> {
         let seal = self.seals_over(name).find(|seal| self.names.seals.leaves_out(seal, name))?;
         Some(&seal.prefix)
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::End;
-use crate::ids::{JobId, RunId, TaskId};
+use crate::ids::{Hash, JobId, RunId, TaskId};
 use crate::io::{Effect, Job, JobOutput, Yield};
 use crate::ledger::posts::{Post, Print};
 use crate::node::demand::Running;
@@ -77,20 +77,25 @@ impl WorkMut<'_> {
     /// Ends the job as if each output that is worth keeping had been a job of its own.
     ///
     /// Outputs of different runs belong together only if the program gave the same each time. So each
-    /// of the others leaves a fingerprint, which is compared with the accepted result.
+    /// of the others leaves a fingerprint, which is compared with the accepted result. So does one that
+    /// an earlier run gave and this one leaves out.
     pub fn job_yielded(&mut self, id: JobId, yields: Vec<Yield>, unsure: bool) {
         if self.check_ended(id, &yields, unsure) {
             return;
         }
         self.slots.vacate(id, self.cx.now);
         let (job, mut prints) = (self.slots.jobs.get(&id).cloned(), Vec::new());
+        let has_ended_well = !unsure && yields.iter().any(|it| !it.failed);
         for (place, Yield { bytes, blob, failed }) in yields.into_iter().enumerate() {
             let output =
                 job.as_ref().and_then(|job| self.as_job(job, *job.outputs.get(place)?, failed));
             let Some(output) = output else {
-                prints.extend(job.as_ref().filter(|_| !failed).and_then(|job| {
-                    let print = Print::of(blob.hash, &job.lineage);
-                    Some((*job.outputs.get(place)?, Post::Discarded(print)))
+                prints.extend(job.as_ref().and_then(|job| {
+                    let task = *job.outputs.get(place)?;
+                    let is_left_out = || has_ended_well && self.cx.has_result(task);
+                    let hash =
+                        if failed { is_left_out().then_some(Hash::VOID)? } else { blob.hash };
+                    Some((task, Post::Discarded(Print::of(hash, &job.lineage))))
                 }));
                 self.cx.effect(Effect::Discard(bytes));
                 continue;
