@@ -22,7 +22,8 @@ A model that played a planner on real nodes read "1 of 1 on time" for tasks that
 - So is a plan whose forecast ends before any pass could carry it.
 - Tracing runs on the node's thread, so it stops after a fixed number of names. A gather that was not fully traced may need any rover or
   lander, so it is in doubt as far as the worst of them has no way home. Doubting it always would put that line on every large plan.
-  Tasks with few inputs are still taken to have them, or one absent rover would put a whole sol in doubt.
+  For tasks with few inputs that would let one absent rover put a whole sol in doubt. So the first, the middle and the last of a run are traced, and the run is in doubt for the absent nodes that all three need.
+  `many_tasks_that_each_need_one_input_of_an_absent_rover_are_not_expected` failed before. Tasks that the samples miss are still taken to have their inputs, as `known_issue_nor_are_those_among_many_that_need_one` shows.
 - A run that is far longer than its `runtime` never ends, so nothing is learned of it.
 
 ## Several outputs

@@ -88,6 +88,15 @@ pub enum Limit {
     Gates,
     UntracedInputs,
     UnseenCopies,
+    RetiredHolder,
+    AbsentWitnesses,
+}
+
+impl Limit {
+    /// Whether it is a guess at what a node that is out of contact has, or at when that returns.
+    pub fn is_guess(self) -> bool {
+        matches!(self, Self::SilentHolder | Self::Unaware | Self::NoWayHome | Self::UnforeseenCuts)
+    }
 }
 
 impl fmt::Display for Expected {

@@ -21,7 +21,10 @@ pub fn lines(outlook: &Outlook, others: &[OtherPlan]) -> Vec<(String, String)> {
     for it in losing.take(BLOCKS_SHOWN).filter(|_| outlook.by_block.len() > 1) {
         lines.push(("block".into(), format!("from {}: {}", it.first_task, it.expected)));
     }
-    lines.extend(outlook.limits.iter().map(|loss| ("will miss".into(), loss.text.clone())));
+    for loss in &outlook.limits {
+        let label = if loss.limit.is_guess() { "may miss" } else { "will miss" };
+        lines.push((label.into(), loss.text.clone()));
+    }
     lines.extend(outlook.doubts.iter().map(|it| ("cannot tell".into(), it.text.clone())));
     if outlook.awaiting_inputs > 0 {
         lines.push(("lack inputs".into(), words::count(outlook.awaiting_inputs, "task")));

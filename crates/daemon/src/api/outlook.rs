@@ -330,6 +330,7 @@ fn loss(
             | Limit::Restarts
             | Limit::UnseenInputs
             | Limit::UnseenCopies
+            | Limit::RetiredHolder
             | Limit::UntracedInputs
     );
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
@@ -414,6 +415,14 @@ fn loss(
         Limit::UnseenCopies => (
             model::Limit::UnseenCopies,
             format!("late unless other nodes have their inputs, and take them over from {named}"),
+        ),
+        Limit::RetiredHolder => (
+            model::Limit::RetiredHolder,
+            format!("late unless their inputs turn up, which may have been lost with {named}"),
+        ),
+        Limit::AbsentWitnesses => (
+            model::Limit::AbsentWitnesses,
+            "late unless more of the plan's witnesses come into reach; `why` names them".into(),
         ),
         Limit::UntracedInputs => {
             let away = if named.is_empty() { "a node that is cut off" } else { &named };

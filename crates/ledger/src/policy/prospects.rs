@@ -104,6 +104,10 @@ pub enum Limit {
     UntracedInputs,
     /// Their holder is silent, and has saved data on other nodes, which may be their inputs.
     UnseenCopies,
+    /// Their holder is retired, and no node is known to have their inputs.
+    RetiredHolder,
+    /// Too few of the plan's witnesses may be heard in time.
+    AbsentWitnesses,
 }
 
 impl Limit {
@@ -116,6 +120,8 @@ impl Limit {
                 | Self::Gates
                 | Self::UntracedInputs
                 | Self::UnseenCopies
+                | Self::RetiredHolder
+                | Self::AbsentWitnesses
         )
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::{NodeId, PlanId};
-use crate::policy::{FUTURES, Limit, NextStep, Pending, Prospect, Reckoning, Shares};
+use crate::policy::{FUTURES, LaneId, Limit, NextStep, Pending, Prospect, Reckoning, Shares};
 
 /// The range leaves out this many of the futures at either end.
 const EXTREMES: usize = 7;
@@ -81,12 +81,17 @@ pub(super) enum Fate {
 /// The nodes besides their holder from which some tasks need data.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Sources {
-    /// For each node, a result of no size that would have to get home from there by the same deadline.
     pub trips: Vec<Pending>,
     /// The holder is known to lack some of that data.
     are_needed: bool,
     /// Such a trip, whatever its node, if some inputs were not traced and so may be anywhere.
     pub untraced: Option<Pending>,
+}
+
+/// A result of no size that would have to get home from there by the deadline of such tasks.
+fn trip_from(node: NodeId, kind: Pending) -> Pending {
+    let step = NextStep::Trip;
+    Pending { node, step, unaware: false, put_off: None, lead_bytes: 0, output_bytes: 0, ..kind }
 }
 
 impl Sources {
@@ -96,15 +101,7 @@ impl Sources {
         are_needed: bool,
     ) -> Option<Self> {
         nodes.retain(|&node| node != kind.node && node != kind.lane.urgency.home);
-        let trip = |node| Pending {
-            node,
-            step: NextStep::Trip,
-            unaware: false,
-            put_off: None,
-            lead_bytes: 0,
-            output_bytes: 0,
-            ..kind
-        };
+        let trip = |node| trip_from(node, kind);
         let untraced = is_partial.then(|| trip(kind.lane.urgency.home));
         (is_partial || !nodes.is_empty()).then(|| Self {
             trips: nodes.into_iter().map(trip).collect(),
@@ -150,6 +147,31 @@ fn worst_hindered<'a>(
     hindered.min_by(|a, b| total(&a.1).total_cmp(&total(&b.1)))
 }
 
+/// The plan's witnesses that are out of reach, if the others are too few to accept a result.
+#[derive(Default)]
+pub(super) struct Absentees {
+    pub nodes: Vec<NodeId>,
+    pub needed: usize,
+}
+
+impl Absentees {
+    /// Those that their votes on such tasks would have to make.
+    pub fn trips(&self, kind: Pending) -> impl Iterator<Item = Pending> {
+        let lane = LaneId::new(kind.lane.urgency, 1);
+        let vote = Pending { lane, runtime: 1, hosts: None, sources: None, ..kind };
+        self.nodes.iter().map(move |&node| trip_from(node, vote))
+    }
+
+    fn hold_back(&self, tasks: &mut Prospect, trips: &[&Prospect]) {
+        let before = tasks.on_time.map(|share| share.max(f32::MIN_POSITIVE));
+        tasks.narrow(Limit::AbsentWitnesses, |future| {
+            let mut shares = Vec::from_iter(trips.iter().map(|it| it.on_time[future]));
+            shares.sort_by(|a, b| b.total_cmp(a));
+            f64::from(shares.get(self.needed - 1).unwrap_or(&0.0) / before[future])
+        });
+    }
+}
+
 /// How many tasks there are of each block, priority and fate.
 pub(super) type Fates = BTreeMap<(u32, u8, Fate), u32>;
 
@@ -163,6 +185,8 @@ pub struct Inquiry {
     pub(super) sources: BTreeMap<u32, Sources>,
     /// The trips from every node, for each [`Sources::untraced`].
     pub(super) untraced: BTreeMap<Pending, Vec<Pending>>,
+    pub(super) absentees: Absentees,
+    pub(super) retired: BTreeSet<NodeId>,
     /// The silent holders whose tasks' inputs may be on other nodes.
     pub(super) with_copies: BTreeSet<NodeId>,
     pub(super) reckoning: Reckoning,
@@ -251,6 +275,13 @@ impl Inquiry {
             }
             prospects[at] = prospect;
         }
+        if self.absentees.needed > 0 {
+            let unhindered = prospects.clone();
+            for &kind in BTreeSet::from_iter(open(&fates).map(|it| it.0)) {
+                let trips = self.absentees.trips(kind).map(|trip| &unhindered[place(&trip)]);
+                self.absentees.hold_back(&mut prospects[place(&kind)], &Vec::from_iter(trips));
+            }
+        }
         let every = Vec::from_iter(0..FUTURES);
         let rivals = BTreeMap::from_iter(rivals.into_iter().map(|(id, name, fates)| {
             let expected = |(kind, tasks)| tasks * mean(&prospects[place(kind)].on_time, &every);
@@ -299,6 +330,11 @@ impl Inquiry {
                                 && self.with_copies.contains(&kind.node) =>
                         {
                             Limit::UnseenCopies
+                        }
+                        Limit::SilentHolder | Limit::Unaware
+                            if self.retired.contains(&kind.node) =>
+                        {
+                            Limit::RetiredHolder
                         }
                         limit => limit,
                     };

@@ -218,6 +218,12 @@ impl<'a> Inspector<'a> {
         for &trip in traced.chain(untraced.values()).flatten() {
             pending.entry(trip).or_default();
         }
+        let absentees = own.map(|own| self.absentees(own)).unwrap_or_default();
+        for (.., fate) in fates.keys() {
+            if let &Fate::Pending(kind) = fate {
+                absentees.trips(kind).for_each(|trip| _ = pending.entry(trip).or_default());
+            }
+        }
         let pending = Vec::from_iter(pending);
         let is_home = own.is_some_and(|own| own.known.home == cx.me);
         Some(Inquiry {
@@ -226,6 +232,8 @@ impl<'a> Inspector<'a> {
             room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
             sources: survey.sources.into_iter().map(|(it, number)| (number, it)).collect(),
             with_copies: own.map(|own| self.holders_with_unseen_copies(own)).unwrap_or_default(),
+            retired: view.fleet.ids().filter(|&it| self.is_retired(it)).collect(),
+            absentees,
             untraced,
             fates,
             rivals,
@@ -329,7 +337,9 @@ impl<'a> Inspector<'a> {
                 {
                     let Some(looks) = survey.looks.left_for(block, tasks.len() as u32) else {
                         let is_partial = survey.is_own && gathers(block);
-                        let sources = Sources::of(kind, (BTreeSet::new(), is_partial), false);
+                        let looks = &mut survey.looks;
+                        let nodes = self.common_sources(view, subject, tasks.clone(), looks);
+                        let sources = Sources::of(kind, (nodes, is_partial), false);
                         add(survey.fate(kind, sources), tasks.len() as u32);
                         continue;
                     };

@@ -167,15 +167,81 @@ fn tasks_of_one_rover_get_only_what_is_left_of_its_slot_hours() -> Outcome {
     Ok(())
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "expected on time")]
-    fn many_tasks_that_each_need_one_input_of_an_absent_rover_are_not_expected() {
-        let on_time =
-            |maps| super::with_one_far_input(maps, 1, 36_000).unwrap().all.on_time.round();
-        assert_eq!(on_time(500), 0.0);
-        assert_eq!(on_time(600), 0.0, "expected on time");
+#[test]
+fn many_tasks_that_each_need_one_input_of_an_absent_rover_are_not_expected() -> Outcome {
+    for (maps, back_s, on_time) in
+        [(500, 36_000, 0), (600, 36_000, 0), (6000, 36_000, 0), (600, 0, 600)]
+    {
+        let outlook = with_one_far_input(maps, 1, back_s)?;
+        assert_eq!(outlook.all.on_time.round(), f64::from(on_time), "{maps}: {outlook:?}");
     }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "expected on time")]
+fn known_issue_nor_are_those_among_many_that_need_one() {
+    let rows = (1..=4).map(|k| format!("{},43200,rover-{k},lander-1,2000000,,\n", k / 4 * 36_000));
+    let rest = "each = { i = '1..200', k = '2..4' }\nnear = 'rover-1'\n\
+                inputs = ['raw/rover-1/0', 'raw/rover-{k}/{i}']";
+    let script = foreseen(&String::from_iter(rows)).rovers(4, "64 GB").landers(1);
+    let mut world = script.submit("lander-1", &tasks("map/{i}/{k}", "1s", "2h", rest)).start();
+    world.run_until(MINUTE).unwrap();
+    assert_eq!(outlook(&world, "lander-1").all.on_time.round(), 400.0, "expected on time");
+}
+
+/// The fleet has been linked for that long when `lander-1` takes the plan.
+fn submitted_at(minutes: u64, rovers: u32, plan: &str) -> Simulation {
+    let submit = format!("[[submit]]\nat = '{minutes}m'\nnode = 'lander-1'\nplan = 'p.toml'");
+    let script = Script::new().rovers(rovers, "1 GB").landers(1).with(&submit);
+    let mut world = script.file("p.toml", &format!("name = 'p'\n{plan}")).start();
+    world.connect_all(&Vec::from_iter((0..=rovers as u16).map(NodeId)), FAST);
+    world
+}
+
+/// The first term of five witnesses takes four.
+#[test]
+fn nothing_is_expected_on_time_without_enough_of_its_witnesses() -> Outcome {
+    for (stopped, on_time) in [(1, 2), (2, 0), (3, 0)] {
+        let plan = "witnesses = ['rover-1', 'rover-2', 'rover-3', 'rover-4', 'lander-1']\n"
+            .to_owned()
+            + &tasks("t/{1..2}", "5s", "5m", "near = 'rover-4'");
+        let mut world = submitted_at(60, 4, &plan);
+        world.run_until(50 * MINUTE)?;
+        (0..stopped).for_each(|k| world.inject(NodeId(k), FaultKind::Crash { lasting: HOUR }));
+        world.run_until(HOUR + 2 * SECOND)?;
+        let all = outlook(&world, "lander-1").all;
+        assert_eq!((all.on_time.round(), all.high.round()), (on_time as f64, 2.0), "{all:?}");
+        world.run_until(3 * HOUR)?;
+        assert_eq!(audited(world).on_time, on_time);
+    }
+    Ok(())
+}
+
+#[test]
+fn nothing_is_put_down_to_the_silence_of_a_retired_holder() -> Outcome {
+    for (inputs, on_time) in [("inputs = ['raw/a']", 0), ("", 4)] {
+        let plan = tasks("t/{1..4}", "5m", "1h", &format!("near = 'rover-3'\n{inputs}"));
+        let mut world = submitted_at(60, 3, &plan);
+        let [lost, home] = world.ids(["rover-3", "lander-1"]);
+        world.run_until(HOUR + 10 * SECOND)?;
+        world.inject(lost, FaultKind::Destroy);
+        world.run_for(MINUTE)?;
+        world.command(home, Command::Retire(lost))?;
+        for restarts in [false, true] {
+            if restarts {
+                world.inject(home, FaultKind::Crash { lasting: SECOND });
+            }
+            world.run_for(10 * SECOND)?;
+            let outlook = outlook(&world, "lander-1");
+            let awaited = [Limit::SilentHolder, Limit::Unaware].map(|it| self::lost(&outlook, it));
+            let expected = outlook.all.on_time.round();
+            assert_eq!((awaited, expected), ([0.0; 2], on_time as f64), "{restarts}: {outlook:?}");
+        }
+        world.run_until(3 * HOUR)?;
+        assert_eq!(audited(world).on_time, on_time);
+    }
+    Ok(())
 }
 
 /// Nodes tell whom they meet at different times, so for a while one of them seems to be all that joins the rest.

@@ -26,7 +26,7 @@ impl Inspector<'_> {
         self.is_away(node) && self.heard(node).is_none_or(|age| age > QUIET)
     }
 
-    fn is_in_reach(&self, node: NodeId) -> bool {
+    pub(super) fn is_in_reach(&self, node: NodeId) -> bool {
         !self.is_away(node) || self.is_relayed(node)
     }
 

@@ -1,16 +1,19 @@
 //! What can keep tasks from running though there are slots for them: a plan that is still on its way,
-//! hosts that never stay up, and inputs on other nodes than the holder.
+//! hosts that never stay up, absent witnesses, and inputs on other nodes than the holder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::Subject;
 use crate::fleet::Forecast;
-use crate::ids::{NodeId, TaskId};
+use crate::ids::{NodeId, StartId, TaskId};
 use crate::ledger::task::TaskCell;
+use crate::ledger::terms::{PanelId, Terms};
 use crate::node::context::{Stage, live_runs};
 use crate::node::directory::Known;
 use crate::node::inspect::Inspector;
+use crate::node::inspect::expectations::Absentees;
 use crate::plan::{Block, Outline, Plan};
 use crate::policy::{Limit, View};
 use crate::time::{Millis, SECOND};
@@ -51,11 +54,16 @@ impl Arrival {
 pub(super) struct Looks {
     for_gathers: u32,
     for_others: u32,
+    for_samples: u32,
 }
 
 impl Looks {
-    pub const ALL: Self = Self { for_gathers: LOOKS_FOR_GATHERS, for_others: LOOKS_FOR_OTHERS };
-    pub const NONE: Self = Self { for_gathers: 0, for_others: 0 };
+    pub const ALL: Self = Self {
+        for_gathers: LOOKS_FOR_GATHERS,
+        for_others: LOOKS_FOR_OTHERS,
+        for_samples: LOOKS_FOR_OTHERS,
+    };
+    pub const NONE: Self = Self { for_gathers: 0, for_others: 0, for_samples: 0 };
 
     /// `None` if there are too few for so many tasks.
     pub fn left_for(&mut self, block: &Block, tasks: u32) -> Option<&mut u32> {
@@ -175,6 +183,47 @@ impl Inspector<'_> {
         }
         sources.retain(|&node| view.fleet.contains(node));
         (sources, is_partial)
+    }
+
+    /// Those that the first, the middle and the last of these tasks share, where not all can be traced.
+    pub(super) fn common_sources(
+        &self,
+        view: &View<'_>,
+        subject: &Subject<'_>,
+        Range { start, end }: Range<u32>,
+        looks: &mut Looks,
+    ) -> BTreeSet<NodeId> {
+        if gathers(subject.known.plan.block(start)) {
+            return BTreeSet::new();
+        }
+        let samples = [start, start.midpoint(end - 1), end - 1].into_iter();
+        let sources = samples.map(|it| self.sources(view, subject, it, &mut looks.for_samples).0);
+        let mut common = sources.reduce(|a, b| &a & &b).unwrap_or_default();
+        common.retain(|&node| !self.is_in_reach(node));
+        common
+    }
+
+    /// Votes take a majority, and the first term of some witnesses takes more.
+    pub(super) fn absentees(&self, subject: &Subject<'_>) -> Absentees {
+        let (cx, witnesses) = (&self.node.cx, &subject.known.header.witnesses);
+        let founding = Terms::of(cx.fleet.electors(witnesses));
+        let terms = cx.ledger.terms(PanelId::of(witnesses)).map_or(&founding, |it| &**it);
+        let may_return = |&node: &NodeId| cx.fleet.contains(node) && !self.is_retired(node);
+        let (present, nodes): (Vec<_>, Vec<_>) =
+            terms.parties().into_iter().filter(may_return).partition(|&it| self.is_in_reach(it));
+        let start = |node| {
+            let seated = terms.live().find_map(|term| term.start_of(node));
+            seated.unwrap_or(StartId { node, nonce: [0; 6] })
+        };
+        let is_enough = |&count: &usize| {
+            let answers = |node| present.contains(&node) || nodes[..count].contains(&node);
+            let answer = |node| answers(node).then(|| start(node));
+            terms.are_settled_by(answer, |node| cx.ledger.is_destroyed(node))
+        };
+        match (0..=nodes.len()).find(is_enough).unwrap_or(nodes.len()) {
+            0 => Absentees::default(),
+            needed => Absentees { nodes, needed },
+        }
     }
 
     /// `None` once it is accepted, and so on several nodes.
