@@ -26,6 +26,7 @@ It now waits until it has caught up, and takes the date from the header of any l
 
 **What no rule can tell.** If the clock changes during a stop, nothing has timed that stop: no other node knew the start, and the disk and the new reading are the same after a minute as after a sol.
 The repeats are then late by the stop. They are early only if the clock was not behind the disk, and was then set forward, which looks just like a long stop. A restored node that meets nobody cannot tell that either. `submit` warns. An archive, or a fleet's only other node, goes by its own clock.
+`known_issue_it_is_kept_over_a_stop_in_which_the_clock_is_corrected` is expected to fail.
 
 **Test.** `a_reset_clock_makes_no_repeat_early_after_a_stop_of_sols` and `a_fast_clock_makes_no_repeat_late` in crates/core/tests/nodes/wall_clocks.rs failed before.
 `a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvoted` was the expected failure, and the test after it has stops and corrections.

@@ -13,4 +13,4 @@ giving up, as any retry does, so a wrong clock cannot give a second result.
 `crates/core/tests/nodes/failures.rs`. It failed before the fix.
 
 **Cost.** A few bytes in the cell of a retried task. Two retries still count as one if the later node's clock reads no
-later than the first one's did, to within that step.
+later than the first one's did, to within that step. `known_issue_it_counts_though_its_node_s_clock_is_slow` is expected to fail. A fix needs an id for each retry in the task's cell, and was not tried.

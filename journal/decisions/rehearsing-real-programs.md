@@ -83,7 +83,7 @@ The tests played for a fixed 15 s, and a slow machine could have failed them. `S
 
 ## Left open
 
-- The audit leaves out editions. A fault in making one would pass, and only the count of unchecked results shows the gap.
+- The audit leaves out editions. A fault in making one would pass, and only the count of unchecked results shows the gap. `known_issue_so_are_their_editions` is expected to fail.
 - A hang is not looked for in a gather that lacks an input, or in a task whose inputs were never accepted.
 - The faults that spoil results act only on stand-ins.
 

@@ -389,6 +389,26 @@ fn own_programs_run_on_own_files_for_their_runtimes_and_are_checked() {
 }
 
 #[test]
+#[should_panic(expected = "the edition is not checked")]
+fn known_issue_so_are_their_editions() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let run = own_programs(&scratch, SPLIT, "cat \"$@\"");
+    let map = "\n[[tasks]]\nname = 'map'\nkind = 'join'\nruntime = '1s'\noutput_size = '1 kB'\n\
+        inputs = ['noise', 'never']\ngather = true\neditions = { at = ['1m'] }\ndeadline = '1h'";
+    edit(&scratch, "plan.toml", |plan| plan + map);
+    let plans = || {
+        let plans = events(&scratch).filter_map(|event| match event {
+            Event::Notice(Notice::Accepted { plan, .. }) => Some(plan),
+            _ => None,
+        });
+        plans.collect::<HashSet<_>>().len()
+    };
+    let (_, printed) = play_until(run, || accepted(&scratch) == 10 && plans() == 2);
+    assert!(printed.contains("were checked by running their tasks again"), "{printed}");
+    assert!(printed.contains("and 0 were not"), "the edition is not checked");
+}
+
+#[test]
 fn a_run_whose_tasks_fail_exits_1_with_the_first_log() {
     let (_machine, scratch) = (the_machine(), tempdir().unwrap());
     let run = own_programs(&scratch, SPLIT, "printf 'no \\033[2Jrocks' >&2; exit 3");

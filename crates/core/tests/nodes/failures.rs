@@ -637,6 +637,16 @@ fn a_task_that_is_often_lost_finishes_whatever_its_estimate() {
 
 #[test]
 fn a_retry_counts_though_an_earlier_one_that_it_had_not_heard_of_has_failed() {
+    retry_on_both_sides_of_a_cut(false);
+}
+
+#[test]
+#[should_panic(expected = "it is never Accepted")]
+fn known_issue_it_counts_though_its_node_s_clock_is_slow() {
+    retry_on_both_sides_of_a_cut(true);
+}
+
+fn retry_on_both_sides_of_a_cut(is_slow: bool) {
     let (mut bench, plan) = linked(vec![block("a", 1, &[], false)]);
     let task = TaskId { plan, index: 0 };
     let play_until = |bench: &mut Bench, node: usize, stage, end| {
@@ -652,8 +662,17 @@ fn a_retry_counts_though_an_earlier_one_that_it_had_not_heard_of_has_failed() {
     for (near, far) in (0..4).flat_map(|near| [(near, 4), (near, 5)]) {
         bench.cut(near, far);
     }
+    let cut_at = bench.now;
+    bench.wait(u64::from(is_slow) * 5 * HOUR);
     bench.command(0, retry()).unwrap();
     play_until(&mut bench, 0, Stage::Failed, End::Fails);
+    if is_slow {
+        for node in [4, 5] {
+            bench.restart_with_wall(node, bench.hosts[node].disk.clone(), cut_at);
+        }
+        bench.link(4, 5);
+        bench.drain();
+    }
     bench.command(4, retry()).unwrap();
     play_until(&mut bench, 4, Stage::Saved, End::Well);
     bench.link_all();

@@ -95,12 +95,22 @@ fn a_fast_clock_makes_no_repeat_late_though_its_node_restarts_before_it_is_outvo
     assert_eq!(accepted_after_a_second_restart(WRONG[1], false), 3, "repeats run late");
 }
 
-/// Each case has the clock's errors at the two starts, and how long the node is off between them.
 #[test]
 fn the_period_is_kept_over_a_stop_or_a_correction_of_the_clock() {
-    let ([slow, fast], period) = ([-10 * SOL as i64, WRONG[1]], 8 * HOUR);
-    let cases = [(fast, fast, period), (slow, slow, period), (fast, 0, 0), (slow, 0, 0)];
-    for case @ (first, second, stop) in cases {
+    let ([slow, fast], stop) = ([-10 * SOL as i64, WRONG[1]], 8 * HOUR);
+    keeps_the_period(&[(fast, fast, stop), (slow, slow, stop), (fast, 0, 0), (slow, 0, 0)]);
+}
+
+#[test]
+#[should_panic(expected = "repeats are early or late")]
+fn known_issue_it_is_kept_over_a_stop_in_which_the_clock_is_corrected() {
+    keeps_the_period(&[(WRONG[1], 0, 8 * HOUR)]);
+}
+
+/// Each case has the clock's errors at the two starts, and how long the node is off between them.
+fn keeps_the_period(cases: &[(i64, i64, Millis)]) {
+    let period = 8 * HOUR;
+    for case @ &(first, second, stop) in cases {
         let mut bench = on_sol_20();
         let disk = bench.hosts[0].disk.clone();
         bench.wait(3 * SOL);
@@ -114,7 +124,11 @@ fn the_period_is_kept_over_a_stop_or_a_correction_of_the_clock() {
         bench.link_all();
         for periods in 2..4 {
             assert!(bench.run_until(|it| it.now >= taken + periods * period + period / 2));
-            assert_eq!(bench.accepted.len() as u64, periods + 1, "{case:?}");
+            assert_eq!(
+                bench.accepted.len() as u64,
+                periods + 1,
+                "repeats are early or late: {case:?}"
+            );
         }
     }
 }

@@ -320,3 +320,27 @@ fn a_visitor_does_not_get_older_results_flagged() -> Outcome {
     assert!(!world.audit().was_flagged("old/1"), "a right, older result is flagged");
     Ok(())
 }
+
+/// The clock is too little behind the disk for the rover to doubt it.
+#[test]
+#[should_panic(expected = "neither flagged nor in doubt")]
+fn known_issue_a_slow_clock_does_not_date_a_result_before_an_unheard_distrust() {
+    let plan = tasks("t", 1, "20h", &format!("inputs = ['raw/a']\nnear = 'rover-1'\n{OWN}"));
+    let mut world = linked(script().submit("lander-1", &plan));
+    world.run_until(2 * HOUR).unwrap();
+    isolate(&mut world, BAD);
+    world.inject(BAD, FaultKind::ClockJump { by_ms: -50 * MINUTE as i64 });
+    world.inject(BAD, FaultKind::Crash { lasting: MINUTE });
+    world.run_until(3 * HOUR).unwrap();
+    world.inject(BAD, STUCK);
+    distrust(&mut world, LANDER, BAD).unwrap();
+    world.run_for(10 * MINUTE).unwrap();
+    world.put_now(BAD, "raw/a", 1000).unwrap();
+    world.run_for(10 * MINUTE).unwrap();
+    world.connect_all(&NODES, FAST);
+    world.run_until(18 * HOUR).unwrap();
+    assert!(world.audit().was_accepted("t/1"));
+    let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let view = world.node(LANDER).unwrap().inspect(0);
+    assert!(view.is_flagged(task) || view.is_in_doubt(task), "neither flagged nor in doubt");
+}
