@@ -8,7 +8,7 @@
 
 **Fix.** It lists the failed runs of all of them.
 
-**Not fixed.** The console's page of the failed task still shows the other plan's bytes as its output, since outputs are looked up by name.
+**The console** showed the other plan's bytes as the failed task's output. Its page now leaves out what another plan made, and "a failed task's page does not show another plan's bytes" in crates/console/browser/orders.test.js shows that.
 
 **Test.** `the_logs_of_a_name_are_those_of_each_plan_that_makes_it` in `crates/corvid/tests/planner/scripts.rs`.
 

@@ -3,22 +3,20 @@
 Testers that are models saw these, as what the fixes leave over. [The known issues](../../docs/known-issues.md) list them.
 
 - **Signals interrupt the calls that serve [a stand-in for `/tmp`](../decisions/a-stand-in-for-tmp.md#what-is-left).** A test would have to stop the warden from outside, since a task in the sandbox cannot.
-- **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** leaves out editions, and some hangs. No fix was tried.
+- **[A rehearsal's audit](../decisions/rehearsing-real-programs.md#left-open)** misses some hangs. No fix was tried.
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
 - **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
-- **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit, or two stuck rovers with one accuser, gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
-- **A sure node that wavers is never blamed** if all others with its processor are unsure, since [it then has no controls](../decisions/checks.md#limits). That is by reading.
+- **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
 - **A task can still [fail beside its unsaved result](known-task-fails-beside-sound-result.md)** if it was claimed, and then its version or its last host goes. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 - **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md),
-  [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [rot in the index of names](rot-in-the-books-index.md), [a twin's bytes in the console](logs-hide-failed-twin.md),
-  [Unicode forms](get-force-merges-names-by-case.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
+  [rot in the index of names](rot-in-the-books-index.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
-  [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md),
-  [two false alarms about stores](moved-node-abstains-for-good.md) and [the console](console-misreports.md). Each page has its smaller remainders too.
+  [a pattern that names a folder](slash-word-opens-all-files.md) and
+  [two false alarms about stores](moved-node-abstains-for-good.md). Each page has its smaller remainders too.
 
 These are costs and gaps in the checks:
 

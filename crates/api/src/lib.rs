@@ -49,7 +49,7 @@ pub mod headers {
     pub const OUTDATED: &str = "corvid-outdated";
     /// `true` for a result that has yet to be compared with one that was accepted elsewhere.
     pub const UNCOMPARED: &str = "corvid-uncompared";
-    /// `true` for an accepted result that only a faulty node has made.
+    /// `true` for an accepted result that only a faulty node has made, or that was built on one.
     pub const IN_DOUBT: &str = "corvid-in-doubt";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";

@@ -72,11 +72,20 @@ impl fmt::Display for Peer {
 impl Withdrawal {
     /// What to say of the result `name`, after its name.
     pub fn phrase(&self, name: &str) -> String {
+        self.phrase_with(name, "was built on")
+    }
+
+    /// The same for a task that has no result.
+    pub fn phrase_of_unmade(&self, name: &str) -> String {
+        self.phrase_with(name, "depends on")
+    }
+
+    fn phrase_with(&self, name: &str, relation: &str) -> String {
         let Self { result, reason, successor } = self;
         let through = match name.strip_prefix(result) {
             Some("") => String::new(),
             Some(tag) if tag.starts_with('@') => format!("is derived from {result}, which "),
-            _ => format!("was built on {result}, which "),
+            _ => format!("{relation} {result}, which "),
         };
         let instead =
             successor.as_ref().map_or(String::new(), |next| format!("; use {next} instead"));

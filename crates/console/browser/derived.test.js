@@ -108,3 +108,45 @@ browserTest("a plan's page names the sealed data that lies past its range", asyn
     "unread",
   );
 });
+
+browserTest("each page says how a withdrawal bears on its task", async (rig) => {
+  const { corvid, submit, address } = await planner(rig);
+  const outputs = { a: { size: "1 kB" }, b: { size: "1 kB" } };
+  submit("p", [{ name: "mesh", outputs, output_size: undefined }]);
+  submit("q", [{ name: "note", inputs: ["mesh/a", "raw/never"] }]);
+  corvid("wait", "p");
+  corvid("withdraw", "p", "--reason", "dust");
+  const page = await rig.open(address);
+  await visit(page, "mesh");
+  await sees(page, "All of them are withdrawn.");
+  await visit(page, "note");
+  await sees(page, "note depends on mesh/a, which is withdrawn");
+});
+
+browserTest("a result that reads an edition says so", async (rig) => {
+  const { corvid, submit, address } = await planner(rig);
+  submit("survey", [{ name: "map", inputs: ["raw/{1..2}"], gather: true }]);
+  corvid("put", "raw/1", rig.file("frame", "one"));
+  const { name } = JSON.parse(corvid("edition", "map", "--json"));
+  submit("paper", [{ name: "figure", inputs: [name] }]);
+  corvid("wait", "paper");
+  corvid("cancel", "survey");
+  const page = await rig.open(address);
+  await follow(page, "survey@e1");
+  await sees(page, "This is only an edition");
+  assert.equal(await page.getByText("still runs").count(), 0);
+  await visit(page, "figure");
+  await sees(page, `It reads ${name}, which is only an edition of map.`);
+});
+
+browserTest("a dropped result is not said to have been replaced", async (rig) => {
+  const { corvid, submit, address } = await planner(rig);
+  submit("p", [{ name: "a" }, { name: "b", args: ["old"] }]);
+  corvid("wait", "p");
+  submit("p", [{ name: "b", args: ["new"] }], "--revises", "p");
+  const page = await rig.open(address);
+  await visit(page, "a");
+  await sees(page, "A revision has dropped it.");
+  assert.deepEqual(await page.locator(".badge").allTextContents(), ["dropped", "dropped"]);
+  assert.match(await download(page, "Download anyway"), /A revision has dropped it/);
+});

@@ -224,3 +224,18 @@ browserTest(
     await sees(page, "Measured and estimated", "measured");
   },
 );
+
+browserTest("a report with wrong results does not call itself clean", async (rig) => {
+  rig.file("fleet.toml", `name = "f"\nmax_drift_ppm = 1\nkind.k.synthetic = true\n${rovers(2)}`);
+  rig.file("contacts.csv", "start,end,a,b,rate\n0,3600,rover-1,rover-2,1000000\n");
+  planFile(rig, { name: "t/{1..5}", nodes: ["rover-1"] });
+  rig.file(
+    "scenario.toml",
+    `fleet = "fleet.toml"\ncontacts = "contacts.csv"\nduration = "1h"
+    submit = [{ at = "1m", node = "rover-1", plan = "plan.json" }]
+    fault = [{ at = "0s", node = "rover-1", kind = "stuck-bit", share = 1.0, for = "1h" }]`,
+  );
+  rig.corvid("sim", "scenario.toml", "--html", "trial.html");
+  const page = await rig.open(pathToFileURL(join(rig.dir, "trial.html")).href);
+  await page.locator(".tile", { hasText: /^Audit5 wrong results/ }).waitFor();
+});

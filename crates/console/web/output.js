@@ -22,7 +22,7 @@ const NOTES = {
   uncompared: "It has yet to be compared with a result accepted elsewhere.",
   withdrawn: "It is withdrawn.",
   flagged: "It is flagged.",
-  "in-doubt": "It is in doubt: only a faulty node has made it.",
+  "in-doubt": "It is in doubt: only a faulty node has made it, or what it was built on.",
   revised: "A revision has replaced it.",
   outdated: "It is built on a result that a revision has replaced.",
 };
@@ -90,11 +90,15 @@ function aboutWithdrawal({ name, withdrawn: { result, reason, successor } }) {
   return `${subject} is withdrawn (${reason})${successor ? `; use ${successor} instead` : ""}.`;
 }
 
+function aboutRevision({ dropped }) {
+  return dropped ? "A revision has dropped it." : NOTES.revised;
+}
+
 /** What a planner must know before using these bytes. */
 export function warningsOf(dataset) {
   return [
     dataset.withdrawn && aboutWithdrawal(dataset),
-    dataset.replaced && NOTES.revised,
+    dataset.replaced && aboutRevision(dataset),
     dataset.outdated && `It ${dataset.outdated.text}.`,
   ].filter(Boolean);
 }
@@ -103,6 +107,7 @@ export function warningsOf(dataset) {
 function notesOn(response, dataset) {
   const details = {
     withdrawn: dataset.withdrawn && aboutWithdrawal(dataset),
+    revised: aboutRevision(dataset),
     outdated: dataset.outdated && `It ${dataset.outdated.text}.`,
   };
   const marks = Object.keys(NOTES).filter((it) => response.headers.get(`corvid-${it}`) === "true");

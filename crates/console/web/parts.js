@@ -84,6 +84,7 @@ export function badges(item) {
   const marks = {
     ...item,
     cancelled: item.cancelled && item.state !== "cancelled" && !item.replaced,
+    replaced: item.replaced && !item.dropped,
   };
   marks["on request"] = item.on_request;
   marks["in doubt"] = item.in_doubt;
@@ -99,6 +100,7 @@ export function badges(item) {
     "refused",
     "withdrawn",
     "replaced",
+    "dropped",
     "outdated",
     "cancelled",
     "overridden",

@@ -18,11 +18,13 @@ export const STATES = {
 export const MARKS = {
   empty: "its task had nothing to do",
   "on request": "it is saved, but goes home only when it is fetched",
-  "in doubt": "only a faulty node has made it; a check will bear it out, or it will be flagged",
+  "in doubt":
+    "only a faulty node has made it, or what it was built on; a check will bear that out, or it will be flagged",
   faulty: "it is taken to compute wrongly",
   lost: "its result went with a retired node",
   cancelled: "it does not run again unless it is retried",
   replaced: "a revision has replaced or dropped it, so it never runs again",
+  dropped: "a revision has left it out, so it never runs again",
   outdated: "it is built on a result that a revision has replaced",
   overridden: "a retry overrides its cancel; cancel it again",
 };

@@ -137,7 +137,7 @@ pub struct Content {
     /// A result with this name was accepted elsewhere, and may prove to differ from this one.
     #[serde(default)]
     pub uncompared: bool,
-    /// Only a faulty node has made it. A check will bear it out, or it will be flagged.
+    /// Only a faulty node has made it, or what it was built on. A check will bear that out, or it will be flagged.
     #[serde(default)]
     pub in_doubt: bool,
     /// A revision has replaced or dropped it, or revisions that were made apart both claim its place.

@@ -83,7 +83,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     plan.in_doubt > 0 &&
       h(
         "p.warning",
-        `Only a faulty node has made ${count(plan.in_doubt, "result")}. ` +
+        `Only a faulty node has made ${count(plan.in_doubt, "result")}, or their inputs. ` +
           "Each will be borne out by a check, or flagged.",
       ),
     ...(plan.varying ?? []).map(({ text }) => h("p.warning", `Note that ${text}.`)),
@@ -111,7 +111,7 @@ function aboutEdition({ edition_of }) {
     "p.sentence",
     "This is only an edition, made from the inputs that had come. ",
     h("a", { href: href("plan", { id: edition_of }) }, "The full plan"),
-    " still runs on all of them.",
+    " has the results from all of them, once those come.",
   );
 }
 

@@ -120,7 +120,9 @@ export function outlook(plan) {
 export function invalidTiles({ withdrawn, outdated, in_doubt }) {
   return [
     in_doubt > 0 &&
-      tile("In doubt", digits(in_doubt), "made only by a faulty node", { alert: true }),
+      tile("In doubt", digits(in_doubt), "made only by a faulty node, or built on that", {
+        alert: true,
+      }),
     withdrawn > 0 && tile("Withdrawn", digits(withdrawn), "not to be used", { alert: true }),
     outdated > 0 &&
       tile("Outdated", digits(outdated), "built on a replaced result", { alert: true }),

@@ -8,6 +8,13 @@ import { CAUSES, NOT_LATE, count, digits, percent, size, span, sum, undetected }
 
 const CHARTED_PLANS = 4;
 
+/** What an audit found, and a line to go below that. */
+function auditFinding(violations, report) {
+  const scope = "of the five promises, and of answers";
+  if (violations) return [count(violations, "violation"), undetected(report) || scope];
+  return report.undetected ? [undetected(report), "no promise was broken"] : ["clean", scope];
+}
+
 export async function reportView({ report, chronicle, title }) {
   const { tasks, on_time, ceiling, wait_s } = report;
   const { not_due: notDue, on_time_at_lost_home: homeless } = report.late;
@@ -46,12 +53,9 @@ export async function reportView({ report, chronicle, title }) {
       report.accepted
         ? tile("Median wait", span(wait_s.p50), `${span(wait_s.p99)} at the 99th percentile`)
         : tile("Median wait", "–", "no task was accepted"),
-      tile(
-        "Audit",
-        violations ? count(violations, "violation") : "clean",
-        undetected(report) || "of the five promises, and of answers",
-        { alert: violations > 0 || report.undetected > 0 },
-      ),
+      tile("Audit", ...auditFinding(violations, report), {
+        alert: violations > 0 || report.undetected > 0,
+      }),
     ),
     violations > 0 &&
       card("First violations", null, h("pre.error", report.first_violations.join("\n"))),

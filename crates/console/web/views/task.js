@@ -27,13 +27,17 @@ const SHOWN_LOGS = 8;
 
 export async function taskView(source, { name, plan, logs: wanted }) {
   const why = await whyIn(source, name, plan);
+  // Only the lack of a successor tells a dropped result from a replaced one.
+  const marked = (it) => ({ ...it, dropped: it.replaced && why.successors?.length === 0 });
   const { sentence, task } = why;
   const isForeign = (dataset) => task && !dataset.plans.includes(task.plan);
   const hidesForeign = plan && !hasResult(task);
   const datasets = why.datasets.filter((dataset) => !(hidesForeign && isForeign(dataset)));
   const [outputs, lineage, logs, editions, partial] = await Promise.all([
     Promise.all(
-      datasets.map((dataset) => outputCard(source, dataset, isForeign(dataset), why.edition_of)),
+      datasets.map((dataset) =>
+        outputCard(source, marked(dataset), isForeign(dataset), why.edition_of),
+      ),
     ),
     source.live &&
       !why.isOfAnother &&
@@ -76,7 +80,7 @@ export async function taskView(source, { name, plan, logs: wanted }) {
       ),
       h(
         "div",
-        task && taskCard(why, source.live),
+        task && taskCard({ ...why, task: marked(task) }, source.live),
         namesCard("Revised as", why.successors),
         namesCard("Made together", why.outputs, task?.plan),
         lineage,

@@ -235,7 +235,9 @@ async fn write_one(
         output.note(format!("{name} is withdrawn."));
     }
     if content.in_doubt {
-        output.note(format!("{name} is in doubt: only a faulty node has made it."));
+        output.note(format!(
+            "{name} is in doubt: only a faulty node has made it, or what it was built on."
+        ));
     }
     if content.flagged {
         output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
@@ -459,7 +461,10 @@ fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
             (report.provisional, "provisional, written as NAME.provisional"),
             (report.moved, "written as NAME.result, since other results need the path NAME"),
             (report.flagged, "written, but flagged; see `corvid flags`"),
-            (report.in_doubt, "written, but in doubt: only a faulty node has made them"),
+            (
+                report.in_doubt,
+                "written, but in doubt: only a faulty node has made them, or their inputs",
+            ),
             (report.written_withdrawn, "written, but withdrawn"),
             (
                 report.revised,

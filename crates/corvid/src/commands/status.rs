@@ -289,7 +289,7 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
             false,
             "in doubt",
             status.in_doubt,
-            "made only by a faulty node; to be checked or flagged",
+            "made only by a faulty node, or built on that; to be checked or flagged",
         ),
         (is_finished, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),

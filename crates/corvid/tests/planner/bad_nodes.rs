@@ -1,5 +1,7 @@
 //! A node that computes wrongly.
 
+use serde_json::Value;
+
 use crate::support::Basin;
 
 #[test]
@@ -91,6 +93,40 @@ fn a_node_that_computes_wrongly_is_named_with_its_results_in_doubt() {
 }
 
 #[test]
+fn what_is_built_on_a_result_in_doubt_is_in_doubt_for_as_long() {
+    let basin = Basin::of(3);
+    basin.run("r1", "distrust r2").exits(0);
+    basin.until("r2", "nodes", |ran| ran.mentions("r2 is distrusted by an operator"));
+    basin.put("r1", "raw", "b\na\n");
+    let blocks = [
+        ("bad", "copy", "inputs = ['raw']\nnodes = ['r2']"),
+        ("built", "copy", "inputs = ['bad']\nnodes = ['r1']"),
+        ("sound", "copy", "inputs = ['raw']\nnodes = ['r1']"),
+    ];
+    basin.submit("r1", "p", &blocks).exits(0);
+    basin.submit("r1", "q", &[("far", "copy", "inputs = ['built']\nnodes = ['r1']")]).exits(0);
+    let counted = |plan: &str, count: u32| {
+        basin.run("r1", &format!("wait {plan} --timeout 2m")).exits(0);
+        let status = format!("status {plan} --json");
+        basin.until("r1", &status, |ran| ran.json()["answer"]["in_doubt"] == count);
+    };
+    let are_marked = || {
+        ["bad", "built", "far", "sound"]
+            .map(|name| basin.run("r1", &format!("get {name}")).exits(0).mentions("in doubt"))
+    };
+    counted("p", 2);
+    counted("q", 1);
+    assert_eq!(are_marked(), [true, true, true, false]);
+    basin.run("r1", "tasks q").says("in doubt");
+    basin.run("r1", "why far").says("in doubt, because it was built on bad");
+
+    basin.run("r1", "trust r2").exits(0);
+    counted("p", 0);
+    counted("q", 0);
+    assert_eq!(are_marked(), [false; 4]);
+}
+
+#[test]
 fn a_kind_whose_bytes_vary_is_named_with_the_file_that_differs() {
     let basin = fleet_that_runs("mkdir -p $0/d; echo 1 > $0/a; echo 1 > $0/d/a; date +%N > $0/d/b");
     submit_shares(&basin, "outputs = { a = { size = '1 kB' }, d = { size = '9 kB' } }");
@@ -121,4 +157,21 @@ fn an_operators_word_is_carried_to_the_node_and_outlasts_its_restart() {
     basin.until("r3", "nodes", |ran| ran.mentions("r3 is trusted whatever checks show"));
     basin.run("r1", "trust r3").exits(0);
     basin.until("r3", "nodes", |ran| ran.code == 0 && !ran.mentions("trusted"));
+}
+
+#[test]
+fn an_output_is_flagged_if_the_run_for_its_retried_sibling_leaves_it_out() {
+    for (again, flagged) in [("echo 1 > $0/b", 1), ("echo 1 > $0/a; echo 1 > $0/b", 0)] {
+        let basin = fleet_that_runs("mkdir -p $0; echo 1 > $0/a");
+        let keys = "nodes = ['r1']\noutputs = { a = { size = '1 kB' }, b = { size = '1 kB' } }";
+        let task = "name = 't'\nkind = 'calc'\nruntime = '1s'\ndeadline = '9h'";
+        basin.write("p.toml", format!("name = 'p'\n[[tasks]]\n{task}\n{keys}"));
+        basin.run("r1", "submit p.toml").exits(0);
+        basin.run("r1", "wait p --timeout 2m").exits(1);
+        basin.upgrade("r1", |fleet| fleet.replace("echo 1 > $0/a", again));
+        basin.until("r1", "retry p", |ran| ran.code == 0);
+        let has =
+            |status: &Value| status["counts"]["accepted"] == 2 && status["flagged"] == flagged;
+        basin.until("r1", "status p --json", |ran| has(&ran.json()["answer"]));
+    }
 }

@@ -234,10 +234,10 @@ fn a_withdrawal_reaches_plans_that_come_after_it() {
     let basin = Basin::of(1);
     basin.submit("r1", "sol", &CHAIN).exits(0);
     basin.run("r1", "withdraw sol mesh/1 --reason dust").exits(0);
-    basin.run("r1", "why map/1").says("built on mesh/1");
+    basin.run("r1", "why map/1").says("depends on mesh/1");
     let atlas = ("atlas/{i}", "copy", "each = { i = '0..2' }\ninputs = ['map/{i}']");
     basin.submit("r1", "later", &[atlas]).exits(0);
-    basin.run("r1", "why atlas/1").says("built on mesh/1");
+    basin.run("r1", "why atlas/1").says("depends on mesh/1");
     assert!(!basin.run("r1", "why atlas/2").exits(0).mentions("withdrawn"));
     basin.run("r1", "withdraw sol mesh/2 --reason frost").exits(0);
     basin.run("r1", "why atlas/2").says("(frost)");

@@ -148,6 +148,15 @@ pub fn full_name(node: &Inspector, task: &TaskReport) -> Option<String> {
     task.name.strip_suffix(tag).map(Into::into)
 }
 
+/// A sentence for `why`, after a space, if the task reads an edition.
+pub fn partial_input(node: &Inspector, task: &TaskReport) -> Option<String> {
+    node.plan(task.id.plan)?;
+    node.inputs(task.id).filter(|(_, name)| name.contains('@')).find_map(|(_, name)| {
+        let full = full_name(node, &node.task(node.producer(&name)?)?)?;
+        Some(format!(" It reads {name}, which is only an edition of {full}."))
+    })
+}
+
 /// What `why` adds for a task that has no result yet.
 pub fn remark(node: &Inspector, name: &str) -> String {
     let mut text = String::new();

@@ -159,6 +159,9 @@ fn plan_status(
         holders.sort_by_key(|holding| Reverse(holding.tasks));
         holders
     };
+    let doubted = |Part { plan, tasks }: &Part| {
+        in_doubt.get(&plan.id).unwrap_or(&0) + plan.built_on_doubted(tasks, taint)
+    };
     let is_used = |it: &&Varying| {
         let plans = parts.iter().filter_map(|part| part.plan.definition.as_ref());
         plans.flat_map(|plan| plan.blocks()).any(|block| kind_of(block) == it.kind)
@@ -183,7 +186,7 @@ fn plan_status(
         tasks: parts.iter().map(Part::count).sum(),
         counts: counts(&progress),
         flagged: progress.flagged,
-        in_doubt: parts.iter().filter_map(|part| in_doubt.get(&part.plan.id)).sum(),
+        in_doubt: parts.iter().map(doubted).sum(),
         varying: varying.iter().filter(is_used).cloned().collect(),
         withdrawn: invalid.withdrawn,
         replaced: invalid.replaced,

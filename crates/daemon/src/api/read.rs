@@ -33,7 +33,7 @@ use crate::handle::{Handle, on_disk};
         ("corvid-tree" = bool, description = "Whether the bytes are the archive of a folder"),
         ("corvid-withdrawn" = bool, description = "Whether it, or what it was built on, was withdrawn"),
         ("corvid-flagged" = bool, description = "Whether its name has a flag"),
-        ("corvid-in-doubt" = bool, description = "Whether only a faulty node has made it, and no check has borne it out"),
+        ("corvid-in-doubt" = bool, description = "Whether only a faulty node has made it or what it was built on, and no check has borne it out"),
         ("corvid-uncompared" = bool, description = "Whether it has yet to be compared with a result that was accepted elsewhere"),
     ))),
 )]
@@ -196,7 +196,7 @@ pub fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         revised: validity.replaced || validity.forked,
         outdated: validity.outdated.is_some(),
         flagged: !node.is_sound(&dataset),
-        in_doubt: dataset.item.lineage().is_some_and(|made| node.is_in_doubt(made.task)),
+        in_doubt: dataset.item.lineage().is_some_and(|made| node.rests_on_doubt(made.task)),
         uncompared: node.is_uncompared(&query.name),
     };
     Ok((content, dataset.extent))

@@ -104,6 +104,12 @@ pub fn remark(node: &Inspector, task: &TaskReport) -> String {
             text += &format!(" It was made by {maker}, which is faulty; redo it.");
         }
     }
+    if let Some(input) = node.input_in_doubt(task.id).and_then(|it| node.task(it)) {
+        text += &format!(
+            " It is in doubt, because it was built on {}, which only a faulty node made.",
+            input.name
+        );
+    }
     let kind = node.plan(task.id.plan).map(|plan| kind_of(plan.block(task.id.index)));
     for it in varying(node).iter().filter(|it| Some(&it.kind) == kind.as_ref()) {
         text += &format!(" Note that {}.", it.text);

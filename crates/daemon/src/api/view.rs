@@ -217,7 +217,7 @@ pub fn task(node: &Inspector, report: TaskReport, replaced: bool) -> model::Task
         here: report.readable,
         empty: (report.readable || !has_result).then_some(report.empty),
         flagged: report.flagged,
-        in_doubt: node.is_in_doubt(report.id),
+        in_doubt: node.rests_on_doubt(report.id),
         withdrawn: report.withdrawn,
         lost: node.lost_result(report.id).is_some(),
         cancelled: report.cancelled,

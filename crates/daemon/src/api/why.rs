@@ -78,7 +78,7 @@ pub async fn why(
                     let released = if node.is_released(&name) { " and released" } else { "" };
                     format!("is {state}{released}, and {}", about_copy(node, dataset))
                 }
-                (None, []) if !outputs.is_empty() => view::has_outputs(&outputs),
+                (None, []) if !outputs.is_empty() => about_outputs(node, &outputs),
                 (None, []) => about_absent(node, &name).or_else(only_pinned).ok_or_else(|| {
                     let message = format!(
                         "this node has no dataset {name:?}, and none of its plans mentions it"
@@ -115,12 +115,15 @@ pub async fn why(
             });
             let trust = task.as_ref().map_or(String::new(), |it| super::trust::remark(node, it));
             let edition_of = task.as_ref().and_then(|it| super::editions::full_name(node, it));
+            let partial = task.as_ref().filter(|_| edition_of.is_none());
+            let partial = partial.and_then(|it| super::editions::partial_input(node, it));
+            let partial = partial.unwrap_or_default();
             let task = task.map(|task| dialect.task(view::task(node, task, is_replaced)));
             let outdated = task.as_ref().and_then(|task| task.outdated.as_ref());
             let outdated = outdated.map_or(String::new(), |it| format!(" It {}.", it.text));
             Result::Ok(Why {
                 sentence: format!(
-                    "{name} {predicate}{author}{absence}{gate}{editions}{pins}.{outdated}{trust}"
+                    "{name} {predicate}{author}{absence}{gate}{editions}{pins}.{partial}{outdated}{trust}"
                 ),
                 edition_of,
                 task,
@@ -179,6 +182,18 @@ pub fn stuck(Obstacle { name, bar }: &Obstacle) -> String {
     format!("stuck, because {name} {cause}")
 }
 
+fn about_outputs(node: &Inspector, outputs: &[String]) -> String {
+    let is_withdrawn =
+        |name: &&String| node.producer(name).and_then(|it| node.withdrawal(it)).is_some();
+    let withdrawn = match &Vec::from_iter(outputs.iter().filter(is_withdrawn))[..] {
+        [] => String::new(),
+        [one] => format!(". {one} is withdrawn"),
+        all if all.len() == outputs.len() => ". All of them are withdrawn".into(),
+        some => format!(". {} are withdrawn", list(some)),
+    };
+    view::has_outputs(outputs) + &withdrawn
+}
+
 fn lack(node: &Inspector, Lack { name, stage, exists, place }: Lack) -> corvid_api::Lack {
     let (state, place) = (stage.map(view::task_state), place.map(|id| view::peer(node, id)));
     corvid_api::Lack { name, state, exists, place }
@@ -191,7 +206,11 @@ fn about_task(
     behind: Option<&Obstacle>,
 ) -> String {
     if let Some(found) = node.withdrawal(task.id) {
-        return view::withdrawal(node, found).phrase(&task.name);
+        let withdrawal = view::withdrawal(node, found);
+        return match task.stage {
+            Stage::Local | Stage::Saved | Stage::Accepted => withdrawal.phrase(&task.name),
+            _ => withdrawal.phrase_of_unmade(&task.name),
+        };
     }
     if let Some(input) = node.flagged_input(task.id).filter(|_| task.stage == Stage::Accepted) {
         return format!("is flagged, because {}", view::built_on(input));

@@ -78,7 +78,7 @@ pub struct PlanStatus {
     pub counts: Counts,
     /// Tasks with two results that differ, or one gathered from a short list, in any state.
     pub flagged: u32,
-    /// Accepted results that only a faulty node has made, and that are not flagged yet.
+    /// Accepted results that only a faulty node has made and that are not flagged yet, and those built on them.
     #[serde(default)]
     pub in_doubt: u32,
     /// Those of its kinds whose bytes vary.
@@ -178,7 +178,7 @@ pub struct Task {
     #[serde(default)]
     pub empty: Option<bool>,
     pub flagged: bool,
-    /// Only a faulty node has made its accepted result. A check will bear that out, or it will be flagged.
+    /// Only a faulty node has made its accepted result, or one that it was built on. A check will bear that out, or it will be flagged.
     #[serde(default)]
     pub in_doubt: bool,
     pub withdrawn: bool,

@@ -73,6 +73,11 @@ impl Inspector<'_> {
         self.node.cx.is_closed(task) && self.node.lookup().doubt(task).is_some()
     }
 
+    /// Whether it is, or was built on one that is.
+    pub fn rests_on_doubt(&self, task: TaskId) -> bool {
+        self.is_in_doubt(task) || self.input_in_doubt(task).is_some()
+    }
+
     pub fn results_in_doubt(&self, node: NodeId) -> u64 {
         self.node.work.checks().results_in_doubt().filter(|it| it.1 == node).count() as u64
     }

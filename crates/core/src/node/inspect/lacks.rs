@@ -58,7 +58,7 @@ impl Inspector<'_> {
     }
 
     /// A task's inputs with their positions, leaving out those that will never exist.
-    pub(super) fn inputs(&self, task: TaskId) -> impl Iterator<Item = (u32, String)> + Clone {
+    pub fn inputs(&self, task: TaskId) -> impl Iterator<Item = (u32, String)> + Clone {
         let known = &self.node.plans[&task.plan];
         let count = known.plan.block(task.index).input_count.min(SEARCHED_INPUTS);
         let real = (0..count).filter(move |&position| !known.is_void(task.index, position));

@@ -508,6 +508,13 @@ impl PlanState {
         counted.map(|(tasks, ..)| tasks.len() as u32).sum()
     }
 
+    /// How many accepted ones were built on a result in doubt, leaving out those that are in doubt themselves.
+    pub fn built_on_doubted(&self, tasks: &[Range<u32>], taint: &Taint) -> u32 {
+        let built = tasks.iter().flat_map(|tasks| taint.built_on_doubted(self.id, tasks.clone()));
+        let runs = built.flat_map(|tasks| self.staged(tasks));
+        runs.filter(|it| it.2 == Stage::Accepted).map(|(tasks, ..)| tasks.len() as u32).sum()
+    }
+
     /// How many tasks are due at each mission time, leaving out cancelled ones.
     pub fn deadlines(&self) -> BTreeMap<Millis, u32> {
         let mut deadlines = BTreeMap::new();

@@ -1,4 +1,4 @@
-//! Whether a result was built, at any depth, on one that is withdrawn or replaced, or on a name that is flagged.
+//! Whether a result was built, at any depth, on one that is withdrawn, replaced or in doubt, or on a name that is flagged.
 //!
 //! Only the causes carry a mark. What was built on them is found by following the plans from there.
 //! That can reach millions of tasks, so it is done away from the node's thread, and again only when
@@ -24,7 +24,7 @@ use self::graph::Graph;
 use self::outdating::{NewPlans, Outdating};
 use self::reach::ByTasks;
 pub use self::survey::Survey;
-use super::Inspector;
+use super::{Inspector, Stage};
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::ledger::runs::{Runs, Shared, ranges_of};
 use crate::ledger::task::{TaskCell, Withdrawal};
@@ -41,11 +41,13 @@ pub struct Taint {
     marked: BTreeMap<BatchId, Marked>,
     twins: AllTwins,
     /// The tasks that a withdrawal names, with their editions and copies.
-    named: RangeSet<TaskId>,
+    named: Arc<RangeSet<TaskId>>,
     /// For those editions and copies, and each task that was built on a withdrawn one, one that was named.
-    on_withdrawn: ByTasks,
+    on_withdrawn: Arc<ByTasks>,
     /// For each task that was built on a flagged name, such a name.
-    on_flagged: RangeMap<TaskId, Arc<str>>,
+    on_flagged: Arc<RangeMap<TaskId, Arc<str>>>,
+    /// For each other task that was built on a result in doubt, such a result.
+    on_doubted: ByTasks,
     /// The node's own steps never ask for it.
     outdating: OnceLock<Arc<Outdating>>,
     /// How many plans and disputes over raw data it covers. A start only ever learns of more.
@@ -53,6 +55,8 @@ pub struct Taint {
     disputes: usize,
     /// The same for the turns of rivalry.
     turns: usize,
+    /// And for the changes of the results in doubt.
+    doubts: u64,
     has_causes: bool,
     /// The ledger's version up to which it is known to hold.
     checked: AtomicU64,
@@ -89,6 +93,8 @@ pub struct Untraced {
     rivals: BTreeSet<(PlanId, PlanId)>,
     outvoted: BTreeSet<PlanId>,
     turns: usize,
+    doubted: Vec<TaskId>,
+    doubts: u64,
     new_plans: Option<NewPlans>,
     version: u64,
 }
@@ -126,6 +132,7 @@ impl Taint {
         self.checked.load(Relaxed) >= asked.version
             && self.disputes >= asked.disputes
             && self.turns >= asked.turns
+            && self.doubts >= asked.doubts
             && self.plans >= asked.plans.len()
             && asked.new_plans.as_ref().is_none_or(|new| new.are_in(self.outdating()))
     }
@@ -143,9 +150,25 @@ impl Taint {
         plan: PlanId,
         tasks: Range<u32>,
     ) -> impl Iterator<Item = Range<u32>> {
-        let reached = self.on_flagged.overlapping(TaskId::range(plan, tasks.clone()));
-        reached.map(move |(run, _)| run.start.index.max(tasks.start)..run.end.index.min(tasks.end))
+        reached_among(&self.on_flagged, plan, tasks)
     }
+
+    pub(super) fn built_on_doubted(
+        &self,
+        plan: PlanId,
+        tasks: Range<u32>,
+    ) -> impl Iterator<Item = Range<u32>> {
+        reached_among(&self.on_doubted.tasks, plan, tasks)
+    }
+}
+
+fn reached_among<C>(
+    reached: &RangeMap<TaskId, C>,
+    plan: PlanId,
+    tasks: Range<u32>,
+) -> impl Iterator<Item = Range<u32>> {
+    let reached = reached.overlapping(TaskId::range(plan, tasks.clone()));
+    reached.map(move |(run, _)| run.start.index.max(tasks.start)..run.end.index.min(tasks.end))
 }
 
 impl<'a> Inspector<'a> {
@@ -181,13 +204,16 @@ impl<'a> Inspector<'a> {
             }
         }
         let disputes = node.names.rolls().clashes.len() + node.names.seals().late.count();
+        let (checks, doubts) = (node.work.checks(), node.work.checks().changes_of_doubt());
         let has_causes = disputes > 0
+            || checks.results_in_doubt().next().is_some()
             || taint.has_causes
             || batches.iter().any(|(batch, runs)| Marked::of(*batch, runs).has_causes());
         let turns = node.plans.turns_of_rivalry();
         let new_plan = has_causes && (node.plans.len(), turns) != (taint.plans, taint.turns)
             || new_plans.is_some();
-        if batches.is_empty() && twins.is_empty() && disputes == taint.disputes && !new_plan {
+        let has_news = (disputes, doubts) != (taint.disputes, taint.doubts) || new_plan;
+        if batches.is_empty() && twins.is_empty() && !has_news {
             taint.checked.store(ledger.version(), Relaxed);
             return None;
         }
@@ -203,6 +229,8 @@ impl<'a> Inspector<'a> {
             rivals: self.rivals_of(plans.keys().copied()),
             outvoted: node.plans.outvoted_rivals(),
             turns,
+            doubted: checks.results_in_doubt().map(|it| it.0).collect(),
+            doubts,
             submitted: plans.keys().map(|id| (*id, node.plans[id].header.submitted)).collect(),
             plans,
             new_plans,
@@ -257,6 +285,11 @@ impl<'a> Inspector<'a> {
     pub fn flagged_input(&self, task: TaskId) -> Option<&str> {
         self.marks().on_flagged.get(&task).map(|name| &**name)
     }
+
+    /// A result in doubt that this accepted one stands on.
+    pub fn input_in_doubt(&self, task: TaskId) -> Option<TaskId> {
+        self.marks().on_doubted.cause_of(task).filter(|_| self.stage(task) == Stage::Accepted)
+    }
 }
 
 impl Untraced {
@@ -265,9 +298,50 @@ impl Untraced {
         marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
         let mut twins = self.earlier.twins.clone();
         twins.extend(self.twins.clone());
+        let (earlier, graph) = (&self.earlier, Graph::new(&self.plans, &marked, &self.outvoted));
+        // Doubts come and go many times a second, and a withdrawal can reach millions of tasks.
+        let are_as_before = self.batches.is_empty()
+            && self.twins.is_empty()
+            && (self.plans.len(), self.disputes, self.turns)
+                == (earlier.plans, earlier.disputes, earlier.turns);
+        let (named, on_withdrawn, on_flagged) = if are_as_before {
+            (earlier.named.clone(), earlier.on_withdrawn.clone(), earlier.on_flagged.clone())
+        } else {
+            let (named, on_withdrawn, on_flagged) = self.trace_marks(&graph, &marked, &twins);
+            (named.into(), on_withdrawn.into(), on_flagged.into())
+        };
+        let on_doubted = self.trace_doubts(&graph);
+        let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
+        let has_causes = marked.values().any(Marked::has_causes);
+        let outdating = match &self.new_plans {
+            Some(new) => Arc::new(new.trace(self.earlier.outdating())).into(),
+            None => self.earlier.outdating.clone(),
+        };
+        Taint {
+            marked,
+            twins,
+            named,
+            on_withdrawn,
+            on_flagged,
+            on_doubted,
+            outdating,
+            plans,
+            disputes,
+            turns: self.turns,
+            doubts: self.doubts,
+            has_causes,
+            checked,
+        }
+    }
+
+    fn trace_marks(
+        &self,
+        graph: &Graph,
+        marked: &BTreeMap<BatchId, Marked>,
+        twins: &AllTwins,
+    ) -> (RangeSet<TaskId>, ByTasks, RangeMap<TaskId, Arc<str>>) {
         let (mut on_withdrawn, mut on_flagged) =
             (ByTasks::default(), RangeMap::<_, Arc<str>>::new());
-        let graph = Graph::new(&self.plans, &marked, &self.outvoted);
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
                 let indices = those(marks).iter().cloned().flatten();
@@ -283,7 +357,7 @@ impl Untraced {
         let (mut withdrawn, mut copies) = (RangeSet::from_iter(ranges), Vec::new());
         for (task, name) in named(|it| &it.withdrawn) {
             if !graph.is(task, |it| &it.skipped) {
-                graph.spread(&twins, (Some(task), name), task, &mut on_withdrawn);
+                graph.spread(twins, (Some(task), name), task, &mut on_withdrawn);
             }
             copies.extend(
                 graph.copies(task, &self.rivals, &self.submitted).into_iter().map(|it| (it, task)),
@@ -294,7 +368,7 @@ impl Untraced {
             on_withdrawn.set(alone(copy), task);
             if !graph.is(copy, |it| &it.skipped) {
                 let name = self.plans[&copy.plan].name(copy.index);
-                graph.spread(&twins, (Some(copy), name), task, &mut on_withdrawn);
+                graph.spread(twins, (Some(copy), name), task, &mut on_withdrawn);
             }
         }
         // The first cause found is the one kept, so the names that readers are refused go first.
@@ -315,25 +389,20 @@ impl Untraced {
             let cause = Arc::from(&*source.1);
             graph.spread(&none, source, cause, &mut on_flagged);
         }
-        let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
-        let has_causes = marked.values().any(Marked::has_causes);
-        let outdating = match &self.new_plans {
-            Some(new) => Arc::new(new.trace(self.earlier.outdating())).into(),
-            None => self.earlier.outdating.clone(),
-        };
-        Taint {
-            marked,
-            twins,
-            named: withdrawn,
-            on_withdrawn,
-            on_flagged,
-            outdating,
-            plans,
-            disputes,
-            turns: self.turns,
-            has_causes,
-            checked,
+        (withdrawn, on_withdrawn, on_flagged)
+    }
+
+    fn trace_doubts(&self, graph: &Graph) -> ByTasks {
+        let (mut reached, none) = (ByTasks::default(), AllTwins::new());
+        for &task in &self.doubted {
+            if let Some(plan) = self.plans.get(&task.plan) {
+                graph.spread(&none, (Some(task), plan.name(task.index)), task, &mut reached);
+            }
         }
+        for &task in &self.doubted {
+            reached.tasks.remove(alone(task));
+        }
+        reached
     }
 }
 
