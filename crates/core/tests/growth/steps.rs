@@ -4,7 +4,7 @@
 
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order};
-use corvid_core::plan::BlockDef;
+use corvid_core::plan::{BlockDef, BlockKey, Output};
 use corvid_core::time::{HOUR, MINUTE};
 
 use crate::bench::{Bench, Disk, NODES};
@@ -104,6 +104,36 @@ fn of_a_cancel_and_a_retry() {
 fn of_amendments() {
     let orders = [Order::Priority(9), Order::Deadline(2 * HOUR)];
     check_steps(chain, |it| orders.iter().for_each(|order| it.order(order.clone())));
+}
+
+/// Here it is the number of outputs that grows.
+#[test]
+fn of_tasks_with_many_outputs() {
+    let longest = |count: u8| {
+        let names = Vec::from_iter((0..count).map(|it| format!("o{it}")));
+        let output = |(own, name): (u8, &String)| BlockDef {
+            name: format!("mesh/{{i}}/{name}"),
+            keys: [BlockKey::Output(Output {
+                names: names.clone(),
+                own,
+                file: name.clone(),
+                on_request: false,
+            })]
+            .into(),
+            ..block("mesh", 128, &[])
+        };
+        let one = Vec::from_iter((0..).zip(&names).map(output));
+        let renamed = |k: u32| {
+            one.iter().map(move |it| BlockDef { name: format!("{k}/{}", it.name), ..it.clone() })
+        };
+        let mut play = Play::new(40_000, (0..64 / u32::from(count)).flat_map(renamed).collect());
+        (play.longest, play.size) = (0, 64 * 128);
+        play.order(Order::Priority(9));
+        play.longest
+    };
+    let _turn = crate::take_turn();
+    let [few, many] = [2, 16].map(longest);
+    assert!(many <= few, "{few} with 2 outputs, and {many} with 16");
 }
 
 #[test]

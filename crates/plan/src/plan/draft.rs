@@ -237,7 +237,12 @@ impl Draft {
         table.set_urgencies(&mut plan.blocks, written.firsts.into_iter().zip(urgencies));
         let fits = table.rows.fit_with(&plan.blocks, &plan.table_tail());
         // The blocks have been cut, so where they ended before must be forgotten.
-        let plan = Plan { table: Some(table), ends: Default::default(), ..plan };
+        let plan = Plan {
+            table: Some(table),
+            ends: Default::default(),
+            aligned: Default::default(),
+            ..plan
+        };
         Ok((fits && plan.memory_bytes() <= most_bytes).then_some(plan))
     }
 

@@ -56,6 +56,12 @@ impl Plan {
     /// The tasks that the same process makes, this one included, the most urgent first.
     pub fn outputs_with(&self, task: u32) -> Vec<u32> {
         let Some(output) = self.block(task).output() else { return vec![task] };
+        let (block, own) = (self.block_index(task), usize::from(output.own));
+        if self.aligned.get_or_init(|| self.find_aligned())[block] {
+            let offset = task - self.blocks[block].tasks.start;
+            let blocks = &self.blocks[block - own..][..output.names.len()];
+            return blocks.iter().map(|it| it.tasks.start + offset).collect();
+        }
         let name = self.name(task);
         let Some((process, suffix)) = output.split(&name) else { return vec![task] };
         // A revision gives no tag to an output that it adds.
@@ -69,6 +75,37 @@ impl Plan {
             (its.own == place && its.names == output.names).then_some(sibling)
         };
         (0..=u8::MAX).zip(&output.names).filter_map(find).collect()
+    }
+
+    /// For each block, whether it is among neighbours that are all the outputs of the same processes, and
+    /// number them alike. So they are as a planner wrote them, and no name need be looked up.
+    fn find_aligned(&self) -> Box<[bool]> {
+        let is_group = |first: usize, names: &[String]| {
+            let numbering =
+                |(place, name): (usize, &String)| {
+                    let (def, output) = (
+                        self.def.blocks.get(first + place)?,
+                        self.blocks.get(first + place)?.output()?,
+                    );
+                    let (process, last) = def.name.rsplit_once('/')?;
+                    let is_plain = last == name && !name.contains(['{', '}', '*']);
+                    (is_plain && usize::from(output.own) == place && output.names == names)
+                        .then_some((process, &def.each, &def.near, &def.inputs))
+                };
+            let all = Vec::from_iter(names.iter().enumerate().map(numbering));
+            all.iter().all(|it| it.is_some() && *it == all[0])
+        };
+        let mut aligned = Box::<[bool]>::from(vec![false; self.blocks.len()]);
+        for (first, block) in
+            self.blocks.iter().enumerate().filter(|_| self.def.revision().is_none())
+        {
+            if let Some(Output { names, own: 0, .. }) = block.output()
+                && is_group(first, names)
+            {
+                aligned[first..first + names.len()].fill(true);
+            }
+        }
+        aligned
     }
 
     pub(super) fn output_names(&self) -> &BTreeSet<String> {

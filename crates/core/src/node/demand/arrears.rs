@@ -24,12 +24,19 @@ impl Arrears {
         self.waiting.is_empty()
     }
 
-    /// Whether these tasks must wait for a later step. They are then kept for it.
-    pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>, limits: &SizeLimits) -> bool {
+    /// Whether these tasks must wait for a later step. They are then kept for it. Each is reviewed with
+    /// all `outputs` of its process.
+    pub fn defer(
+        &mut self,
+        plan: PlanId,
+        tasks: Range<u32>,
+        outputs: usize,
+        limits: &SizeLimits,
+    ) -> bool {
         let must_wait = self.reviewed >= limits.step_tasks && tasks.len() >= FEW_TASKS;
         match must_wait {
             true => self.waiting.insert(TaskId::range(plan, tasks)),
-            false => self.reviewed = self.reviewed.saturating_add(tasks.len() as u32),
+            false => self.reviewed = self.reviewed.saturating_add((tasks.len() * outputs) as u32),
         }
         must_wait
     }

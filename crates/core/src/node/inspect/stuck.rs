@@ -264,6 +264,9 @@ impl Trace<'_> {
             if !is_skipped && (at == maker || none_will && makers.iter().all(|it| it.0 != at)) {
                 plan.consumers(&name, |readers, _| {
                     for reader in readers {
+                        if self.fate((at, reader)) != Fate::Hopeful {
+                            continue;
+                        }
                         let has_run = state.has_result(reader) || state.needs_final_inputs(reader);
                         let may_run = if at == maker { is_saved } else { is_readable && !has_run };
                         if !may_run {

@@ -86,7 +86,8 @@ impl WorkMut<'_> {
                     updates.extend(ended(tasks));
                     continue;
                 }
-                if arrears.defer(plan, tasks.clone(), &self.cx.limits) {
+                let outputs = block.output().map_or(1, |it| it.names.len());
+                if arrears.defer(plan, tasks.clone(), outputs, &self.cx.limits) {
                     continue;
                 }
                 let demand = block.demand(&self.cx.fleet);
