@@ -13,7 +13,7 @@ These are single runs of three real nodes on a host with a load of 60 to 80. *Be
 | --- | --- | --- | --- |
 | A seal that leaves out 2,000,000 inputs | 13.2 s, 1,159 MB | 0.3 s, 61 MB | [Turns](../bugs/seal-that-skips-fills-memory.md) |
 | 20,000,000 ready tasks | 2,402 MB | 71 MB | [Sets of runs](../bugs/ready-tasks-fill-memory.md) |
-| Their cancel | 5.0 s | Not timed | With sets of runs alone it took 13.4 s. Long runs now end at once |
+| Their cancel | 5.0 s | 0.1 s | With sets of runs alone it took 13.4 s. Long runs now end at once |
 | 300 `why` of a gather of 200,000 | 3.1 s | 1.1 s | At most 16 are under way. That has no test |
 | Landers that hold four such gathers | Their threads were 70% busy for two minutes | 0.5 s, and 11% busy | Each status of a peer had all inputs looked up again. The list of their packs now lasts a millisecond for each input |
 

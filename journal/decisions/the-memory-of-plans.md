@@ -15,7 +15,7 @@ Finished plans counted for two sols more, and cancelled ones with over 100,000 i
 
 A dozing table keeps the hashes of its names, since rows need have no part in common. Listings, and the comparison of a new plan with old ones, wake a quarter of the limit at a time.
 
-**Tests** are in crates/core/tests/nodes/definitions/weights.rs, with a limit of 1.2 MB.
+**Tests** are in crates/core/tests/nodes/definitions/weights.rs, with a limit of 1.2 MB. The three real nodes above now peak at 613 MB, with four plans open and eight waiting. That is one run of a test build.
 
 ## Options that lost
 
