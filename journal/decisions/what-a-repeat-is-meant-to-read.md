@@ -38,6 +38,11 @@ Only the last was built. The others were argued.
 | Go by the time on the result | Only its holders have that, so nodes would differ |
 | **The witnesses record when it ran** | It is written with the vote, so it cannot be missed |
 
+## Checked
+
+The model planners had missed all this, since a simulated redo gave the same bytes as its original. In crates/wishes/src/redos.rs each gives other bytes.
+31 of its 48 stories failed before this rule and [what a round keeps](rounds-are-one-class.md#what-a-round-keeps), and none does now.
+
 ## What it costs
 
 Each repeat has one more shard, with a record of some 20 bytes from each witness that had not heard of another's.

@@ -155,3 +155,19 @@ fn an_edition_stays_the_fullest_until_one_has_the_redo() {
     let after = editions(&story);
     assert_eq!((after[0].has, &after[1..]), (3, &before[..]));
 }
+
+#[test]
+fn a_repeat_that_was_filed_while_it_waited_is_made_again() {
+    let mut story = Story::new(false);
+    let blocks = [block("map/{sol}", 1, &["frame/{sol}", "table"], false)];
+    let daily = story.bench.submit(0, standing(&story.bench, "daily", blocks.into_iter()).def());
+    story.sign(0, daily);
+    while !story.bench.hosts[0].node.ledger().is_filed(ShardKey::Header(daily)) {
+        assert!(story.bench.now < 9 * SOL, "it is never filed");
+        pass(&mut story.bench, 6);
+    }
+    story.redo("table", "fix");
+    story.bench.put(3, "frame/12", "");
+    pass(&mut story.bench, 2);
+    assert_eq!(story.bench.accepted[&story.task(0, "map/12/1")].inputs[1].0, "fix/table");
+}
