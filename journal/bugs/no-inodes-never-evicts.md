@@ -14,4 +14,5 @@ To report no free bytes for as long as inodes are lacking was not built. A lande
 **A peer's pack.** At first only puts did this, so such a node saved nothing for others. A fetch that finds no inode now frees one too, from idle cache, and from released data unless it is itself only cache.
 `spare_copies_give_up_their_inodes_for_a_peers_data_too` failed before.
 
-**What is left.** A spent quota is not noticed. The kernel on which this was tested has no quota format, so no fix could be tried.
+**A quota.** What is free shows none. So the node also tries to make the files, without names, and takes `EDQUOT` for a lack of inodes. That costs two such files for each piece of a letter that is spooled.
+The test kernel has no quota format. `a_spent_quota_counts_as_a_lack_of_inodes_and_no_other_refusal_does` has seccomp give the error, and no node has run under a real quota.

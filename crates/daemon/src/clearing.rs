@@ -55,11 +55,11 @@ impl Handle {
     async fn clear_inode_beyond(&self, free: u64, arriving: Option<PackId>) {
         static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
         let lacks = || {
-            rustix::fs::statvfs(&self.settings().data)
-                .is_ok_and(|it| it.f_files > 0 && it.f_favail <= free)
+            let data = self.settings().data.clone();
+            on_disk(u64::MAX, move || corvid_store::has_inodes_at_most(&data, free))
         };
         let _turn = ONE_AT_A_TIME.lock().await;
-        if !lacks() {
+        if !lacks().await {
             return;
         }
         let store = self.store().clone();
@@ -72,7 +72,7 @@ impl Handle {
         if has_deleted.await.unwrap_or(false) {
             tracing::warn!("the file system has no inodes left; deleting copies for new data");
             let began = Instant::now();
-            while lacks() && began.elapsed() < CLEARING {
+            while lacks().await && began.elapsed() < CLEARING {
                 tokio::time::sleep(RECOUNT).await;
             }
         }

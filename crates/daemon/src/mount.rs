@@ -9,6 +9,8 @@ mod beneath;
 mod note;
 mod probe;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -16,10 +18,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use corvid_core::figures::StoreTrouble;
-use corvid_store::Tenant;
+use corvid_store::{Tenant, may_exist};
 use rustix::fs::{Access, access};
 
-use self::beneath::{Covered, identity, through};
+use self::beneath::{Covered, is_same, through};
 use self::note::Note;
 use self::probe::Probe;
 use self::table::Table;
@@ -117,9 +119,13 @@ impl Mount {
         let [shared, own] = spare_folders(&self.keys, &self.name);
         let is_fellow =
             |owner: &str| owner != self.owner && owner.ends_with(&format!(" of {}", self.fleet));
-        let is_taken = matches!(Tenant::of(&shared), Ok(Tenant::Node(it)) if is_fellow(&it));
-        self.spare = if is_taken || own.exists() { own } else { shared };
-        if Tenant::of(&self.spare).is_ok_and(|it| !it.admits(&self.owner)) {
+        let mut tenant = Tenant::of(&shared);
+        let is_taken = matches!(&tenant, Ok(Tenant::Node(it)) if is_fellow(it));
+        self.spare = shared;
+        if is_taken || own.exists() {
+            (tenant, self.spare) = (Tenant::of(&own), own);
+        }
+        if tenant.is_ok_and(|it| !it.admits(&self.owner)) {
             match corvid_store::set_aside(&self.spare) {
                 Ok(to) => {
                     tracing::error!(to = %to.display(), "set aside what is not this node's store")
@@ -141,7 +147,13 @@ impl Mount {
     }
 
     pub fn has_more_in_reach(&self) -> bool {
-        !self.covered.is_empty() || self.sides().iter().any(|it| it.exists())
+        !self.covered.is_empty() || self.sides_left().next().is_some()
+    }
+
+    /// It does not rest on the choice of a spare folder, which a failed read can mislead.
+    fn sides_left(&self) -> impl Iterator<Item = PathBuf> {
+        let [_, own] = spare_folders(&self.keys, &self.name);
+        self.sides().into_iter().chain([own]).filter(|it| may_exist(it))
     }
 
     /// What the running store may lack of all that the node has confirmed.
@@ -151,11 +163,11 @@ impl Mount {
         } else if self.note.has_covered_store() || !self.covered.is_empty() {
             Some(StoreTrouble::Covered)
         } else if let Some(Leftover::NoRoom(Rest { side, are_facts_in: true, .. })) = leftover
-            && self.sides().iter().all(|it| it == side || !it.exists())
+            && self.sides_left().all(|it| it == *side)
         {
             Some(StoreTrouble::PacksLeft)
         } else {
-            self.has_more_in_reach().then_some(StoreTrouble::Leftover)
+            (leftover.is_some() || self.has_more_in_reach()).then_some(StoreTrouble::Leftover)
         }
     }
 
@@ -308,8 +320,7 @@ impl Mount {
         self.require()?;
         if let Some((open, _)) = &self.in_use {
             let cause = io::Error::other("the folder was mounted over during the start");
-            let is_same = identity(&through(open)) == identity(&self.data);
-            return is_same
+            return is_same(&through(open), &self.data)
                 .then_some(())
                 .ok_or(corvid_store::Error::Io { path: self.data.clone(), cause });
         }
@@ -355,7 +366,7 @@ impl Mount {
         for it in found {
             if it.shows_through(place) {
                 self.note.clear(it.depth);
-            } else if self.covered.iter().all(|known| identity(&known.path) != identity(&it.path)) {
+            } else if self.covered.iter().all(|known| !is_same(&known.path, &it.path)) {
                 self.covered.push(it);
             }
         }
@@ -387,8 +398,8 @@ impl Mount {
             for side in self.sides() {
                 corvid_store::finish_move(from, &side, remove_scratch)?;
             }
-            let is_own = Tenant::of(from)? == Tenant::Node(self.owner.clone());
-            if is_own && !to.exists() {
+            let is_own = Tenant::of(from)?.may_be(&self.owner);
+            if is_own && !may_exist(to) {
                 remove_scratch(from);
                 corvid_store::relocate(from, to, &self.owner)?;
                 tracing::warn!(to = %to.display(), "moved a store from beneath the data disk");

@@ -10,7 +10,7 @@ use corvid_core::migrate::{joined, migrate, stored_charters};
 use corvid_core::record::Record;
 use corvid_core::vault::{PackSet, Vault};
 use corvid_formats::Source;
-use corvid_store::{Damage, Opened};
+use corvid_store::{Damage, Opened, Options, may_exist, open_thoroughly};
 
 use crate::charter::Charter;
 use crate::error::Error;
@@ -19,6 +19,8 @@ use crate::leftover::{Leftover, Rest};
 use crate::mount::{Mount, remove_scratch};
 use crate::setup::Setup;
 
+type Opener = fn(&Path, Options) -> corvid_store::Result<Opened>;
+
 /// Opens the folder that the mount has chosen.
 pub fn open(
     setup: &Setup,
@@ -26,8 +28,9 @@ pub fn open(
     engine: &mpsc::Sender<Input>,
 ) -> Result<(Opened, Option<Leftover>), Error> {
     let data = &setup.settings.data;
-    let side = if mount.is_data(data) { None } else { open_side(setup, data, engine)? };
-    let mut opened = side.map_or_else(|| open_own(setup, data, engine), Ok)?;
+    let usual = corvid_store::open;
+    let side = if mount.is_data(data) { None } else { open_side(setup, data, engine, usual)? };
+    let mut opened = side.map_or_else(|| open_own(setup, data, engine, usual), Ok)?;
     mount.enter()?;
     if !mount.is_data(data) || !mount.has_more_in_reach() {
         return Ok((opened, None));
@@ -37,7 +40,7 @@ pub fn open(
     let mut damage = std::mem::take(&mut opened.damage);
     drop(opened);
     mount.enter()?;
-    let mut opened = open_own(setup, data, engine)?;
+    let mut opened = open_own(setup, data, engine, usual)?;
     mount.enter()?;
     damage.retain(|it| !matches!(it, Damage::Missing(_)));
     opened.damage.extend(damage);
@@ -48,10 +51,10 @@ pub fn open(
 fn take_in_all(setup: &Setup, own: &mut Opened, mount: &mut Mount) -> Option<Leftover> {
     let mut leftover = None;
     for side in mount.sides() {
-        if !side.exists() {
+        if !may_exist(&side) {
             mount.uncover(&side);
         }
-        if !side.exists() {
+        if !may_exist(&side) {
             continue;
         }
         let (outcome, spare) = (take_in(setup, own, &side), side.display());
@@ -71,7 +74,9 @@ fn take_in_all(setup: &Setup, own: &mut Opened, mount: &mut Mount) -> Option<Lef
 
 /// It may be cut short and done again.
 fn take_in(setup: &Setup, own: &mut Opened, side: &Path) -> Result<Option<Rest>, Error> {
-    let Some(mut other) = open_side(setup, side, &mpsc::channel().0)? else { return Ok(None) };
+    let Some(mut other) = open_side(setup, side, &mpsc::channel().0, open_thoroughly)? else {
+        return Ok(None);
+    };
     own.damage.append(&mut other.damage);
     let start = StartId { node: setup.me, nonce: rand::random() };
     let records = migrate(other.committer.all_records()?, start, &setup.fleet).records;
@@ -111,8 +116,9 @@ fn open_side(
     setup: &Setup,
     side: &Path,
     engine: &mpsc::Sender<Input>,
+    opener: Opener,
 ) -> Result<Option<Opened>, Error> {
-    match open_own(setup, side, engine) {
+    match open_own(setup, side, engine, opener) {
         Err(Error::OtherFleet(_) | Error::Moved { .. }) => {
             let to = corvid_store::set_aside(side)?;
             tracing::error!(to = %to.display(), "set aside another fleet's store");
@@ -122,15 +128,20 @@ fn open_side(
     }
 }
 
-fn open_own(setup: &Setup, folder: &Path, engine: &mpsc::Sender<Input>) -> Result<Opened, Error> {
+fn open_own(
+    setup: &Setup,
+    folder: &Path,
+    engine: &mpsc::Sender<Input>,
+    opener: Opener,
+) -> Result<Opened, Error> {
     let engine = engine.clone();
-    let options = corvid_store::Options {
+    let options = Options {
         owner: setup.store_owner(),
         reserve_bytes: setup.reserve_bytes(),
         log_bytes: setup.log_bytes(),
         on_rot: Box::new(move |pack| drop(engine.send(Input::Rotten(pack)))),
     };
-    let opened = corvid_store::open(folder, options)?;
+    let opened = opener(folder, options)?;
     keep_fleet(setup, folder, &opened)?;
     keep_number(setup, &opened)?;
     Ok(opened)

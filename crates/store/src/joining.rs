@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -11,12 +12,12 @@ use corvid_protocol::io::Write;
 use corvid_protocol::pack::{Extent, Item, Label};
 use corvid_protocol::record::{Record, RecordKey};
 
-use crate::copied;
-use crate::directory::{self, DATABASE, FORMAT, HEAP, MOVED};
+use crate::directory::{self, FORMAT, HEAP, MOVED, Tenant, look_up};
 use crate::error::{At, Damage, Error, Result};
 use crate::open::Opened;
 use crate::read::Verdict;
 use crate::store::Store;
+use crate::{copied, survey};
 
 const PACKS_A_COMMIT: usize = 64;
 /// Ends the name of a folder that holds no whole store.
@@ -27,7 +28,7 @@ const DRAFT: &str = ".part";
 /// `from` may be a mount point, or on another file system. A crash leaves a whole store in at least one place.
 /// The two may then share files, so call [`finish_move`] before opening `from`.
 pub fn relocate(from: &Path, to: &Path, owner: &str) -> Result<bool> {
-    if directory::read_owner(from)?.is_none_or(|found| found.name != owner) {
+    if !Tenant::of(from)?.may_be(owner) {
         return Ok(false);
     }
     let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
@@ -66,17 +67,25 @@ fn require_room(from: &Path, to: &Path) -> Result<()> {
 /// Deletes what a crash has left in `from` of a store that [`relocate`] has made whole in `to`.
 /// If there is any, `clear` first deletes what else the node has there.
 pub fn finish_move(from: &Path, to: &Path, clear: fn(&Path)) -> Result<()> {
-    let inode = |path: PathBuf| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let is_shared =
-        |name| inode(from.join(name)).is_some_and(|it| Some(it) == inode(to.join(name)));
-    let is_linked =
-        inode(from.into()) != inode(to.into()) && [FORMAT, DATABASE].into_iter().any(is_shared);
-    if is_linked || marker(from).exists() {
+    if look_up(&marker(from))?.is_some() || share_files(from, to)? {
         let _lock = directory::lock_within(from, directory::LOCK_PATIENCE)?;
         clear(from);
         remove(from)?;
     }
     Ok(())
+}
+
+/// Whether these are two folders with one store. The second is read only if a file of the first has two names.
+fn share_files(one: &Path, other: &Path) -> Result<bool> {
+    let inode = |path: &Path| look_up(path).map(|it| it.map(|it| (it.dev(), it.ino())));
+    for file in [directory::small_file(one, FORMAT), directory::database(one)] {
+        if look_up(&file)?.is_some_and(|it| it.nlink() > 1)
+            && inode(&file)? == inode(&other.join(file.file_name().unwrap_or_default()))?
+        {
+            return Ok(inode(one)? != inode(other)?);
+        }
+    }
+    Ok(false)
 }
 
 fn marker(dir: &Path) -> PathBuf {
@@ -86,10 +95,13 @@ fn marker(dir: &Path) -> PathBuf {
 fn remove(dir: &Path) -> Result<()> {
     // While the marker is there, what is left passes neither for a store that has yet to be moved, nor for a damaged one.
     let (format, marker) = (directory::small_file(dir, FORMAT), marker(dir));
-    if format.exists() {
-        fs::rename(&format, &marker).at(&format)?;
-        directory::sync(dir)?;
+    match fs::rename(&format, &marker) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            fs::File::create(&marker).map(drop).at(&marker)?
+        }
+        other => other.at(&format)?,
     }
+    directory::sync(dir)?;
     let (own_files, _) = directory::own_and_other_files(dir)?;
     for path in own_files.iter().map(|name| dir.join(name)).filter(|it| *it != marker) {
         if path.is_dir() {
@@ -180,7 +192,11 @@ impl Opened {
             // The two may share a file system.
             other.committer.collect()?;
         }
-        outcome
+        // A repair that could not read some bytes has left them, and no record names them.
+        let repair = survey::repair_marker(&other.committer.dir());
+        outcome.and(look_up(&repair)?.map_or(Ok(()), |_| {
+            Err(std::io::Error::other("some of the store's bytes cannot be read")).at(&repair)
+        }))
     }
 }
 

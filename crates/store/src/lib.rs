@@ -57,14 +57,17 @@ mod verify;
 
 pub use commit::{Committer, Usage};
 pub use copied::sync_folder;
-pub use directory::{DATABASE, FORMAT, MARK, SCRUB_PLACE, STORE_VERSION, Tenant, takes_writes};
+pub use directory::{
+    DATABASE, FORMAT, MARK, SCRUB_PLACE, STORE_VERSION, Tenant, has_inodes_at_most, may_exist,
+    takes_writes,
+};
 pub use durable::Written;
 pub use error::{Damage, Error, Result};
 pub use incoming::Incoming;
 pub use inspect::Inspection;
 pub use items::Items;
 pub use joining::{discard, drop_draft, finish_move, relocate, set_aside};
-pub use open::{Opened, Options, open};
+pub use open::{Opened, Options, open, open_thoroughly};
 pub use passes::{Copying, STEP_BYTES, Salvaging};
 pub use read::{CHUNK_BYTES, Reader};
 pub use sent::{SENT, inspect_sent};

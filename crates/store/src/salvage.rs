@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 
+use corvid_protocol::record::Record;
 use rusqlite::{Connection, ErrorCode, Row};
 
 use crate::census::Census;
@@ -63,6 +64,24 @@ pub fn read(
         damage.push(Damage::Checksums(contents.bad_checksums));
     }
     Ok(contents)
+}
+
+/// Gives every record, or fails.
+pub fn read_all(connection: &Connection) -> rusqlite::Result<Vec<Record>> {
+    let mut contents = Contents { takes_pages: true, ..Contents::default() };
+    for table in [ENTRY, STOWAGE] {
+        if table::exists(connection, table)? {
+            let mut statement = connection.prepare(&table::select(table))?;
+            let mut rows = statement.query([])?;
+            while let Some(row) = rows.next()? {
+                contents.add(row);
+            }
+        }
+    }
+    match contents.bad_checksums + contents.unknown {
+        0 => Ok(contents.records),
+        rows => Err(table::undecodable(Damage::Checksums(rows))),
+    }
 }
 
 /// The first flaw that this check of SQLite's finds, or `ok`.

@@ -65,7 +65,7 @@ impl Survey {
         } else if has_wrong_header(&database)? {
             damage.push(Damage::Database("its header is wrong".into()));
         }
-        if damage.is_empty() && repair_marker(dir).exists() {
+        if damage.is_empty() && directory::look_up(&repair_marker(dir))?.is_some() {
             damage.push(Damage::Database("an earlier repair did not finish".into()));
         }
         let commits = tally::read(dir);

@@ -5,14 +5,17 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use corvid_store::Tenant;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{MountPropagationFlags, OpenTreeFlags, UnmountFlags, open_tree};
 use rustix::thread::UnshareFlags;
 
 use super::table::{Layer, Table};
 
-pub fn identity(path: &Path) -> Option<(u64, u64)> {
-    path.metadata().ok().map(|it| (it.dev(), it.ino()))
+/// False if either cannot be read.
+pub fn is_same(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    identity(one).is_some_and(|it| Some(it) == identity(other))
 }
 
 /// A path that leads into an open folder, even if that has been mounted over.
@@ -63,8 +66,8 @@ impl Covered {
     /// Whether its store is the one on top, as beneath an overlay.
     pub fn shows_through(&self, top: &Path) -> bool {
         let probe = format!("probe-{:016x}", rand::random::<u64>());
-        identity(&self.path) == identity(top)
-            || self.path.join(corvid_store::FORMAT).exists()
+        is_same(&self.path, top)
+            || !matches!(Tenant::of(&self.path), Ok(Tenant::Nobody | Tenant::Stranger))
                 && File::create_new(self.path.join(&probe)).is_ok_and(|_| {
                     let shows = top.join(&probe).exists();
                     _ = fs::remove_file(self.path.join(&probe));

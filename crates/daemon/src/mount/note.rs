@@ -1,16 +1,17 @@
 //! What a node remembers, beside its keys, of where its data folder has been.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use corvid_store::{FORMAT, MARK};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::beneath::identity;
+use super::beneath::is_same;
 use super::table::{Layer, Table};
 use crate::settings::{read_toml, replace_file};
 
@@ -20,6 +21,8 @@ const FILE: &str = "mount";
 const LINK: &str = "mount.mark";
 /// Follows the stamp once the store is closed. A copy that has both lacks nothing.
 const CLOSED: &str = " closed";
+/// An error that lasts longer is taken for damage.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -48,14 +51,30 @@ struct Disk {
 }
 
 /// Numbers of devices change at a boot. `None` where the file system keeps no times of birth.
-fn fingerprint(folder: &Path) -> Option<String> {
-    let found = folder.metadata().ok()?;
+fn fingerprint(folder: io::Result<Metadata>) -> Option<String> {
+    let found = folder.ok()?;
     let born = found.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
     Some(format!("{}-{}", found.ino(), born.as_nanos()))
 }
 
-fn is_same(one: &Path, other: &Path) -> bool {
-    identity(one).is_some_and(|it| Some(it) == identity(other))
+/// For what lies with the keys. A read that fails would have the node forget where its stores are.
+fn patiently<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match read() {
+            Err(error)
+                if Errno::from_io_error(&error) == Some(Errno::IO)
+                    && began.elapsed() < PATIENCE =>
+            {
+                std::thread::sleep(PATIENCE / 200)
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn fingerprint_of_keys(keys: &Path) -> Option<String> {
+    fingerprint(patiently(|| keys.metadata()))
 }
 
 fn is_apart(table: &Table, layer: &Layer, keys: &Path) -> bool {
@@ -69,13 +88,15 @@ impl Note {
 
     pub fn recall(table: &Table, data: &Path, keys: &Path) -> Self {
         let (file, place) = (keys.join(FILE), table.real(data));
-        let mut note: Self = read_toml(&file).unwrap_or_default();
+        let text = patiently(|| fs::read_to_string(&file)).unwrap_or_default();
+        let mut note: Self = toml::from_str(&text).unwrap_or_default();
         // The note has come with the keys from wherever that disk is now.
         note.disk.take_if(|it| table.real(keys).starts_with(&it.point));
         if table.automount(&place).is_none() && note.missing(table, data, keys).is_some() {
             // An operator who has since put a store there, or has copied the whole node, wants it used.
             let born = data.join(FORMAT).metadata().and_then(|it| it.created()).ok();
-            let is_copy = born.is_some() && note.keys.is_some() && note.keys != fingerprint(keys);
+            let is_copy =
+                born.is_some() && note.keys.is_some() && note.keys != fingerprint_of_keys(keys);
             let is_new = file.metadata().and_then(|it| it.modified()).ok() <= born;
             if is_copy || is_new || note.after_stamp(data).is_some() {
                 note.disk = None;
@@ -105,7 +126,7 @@ impl Note {
             || layer.point == point && disk.part.as_ref().is_some_and(is_further_down);
         let is_a_disk = layer.point.starts_with(point) && !is_bound_bare;
         let is_the_same = match (&self.folder, &disk.part) {
-            (Some(noted), _) => fingerprint(data).as_ref() == Some(noted),
+            (Some(noted), _) => fingerprint(data.metadata()).as_ref() == Some(noted),
             (None, Some(_)) => false,
             // Those releases moved a store off the bare mount point, so one that is here is the one in use.
             (None, None) => !is_bound_bare && data.join(FORMAT).exists(),
@@ -115,12 +136,12 @@ impl Note {
 
     /// The node runs in the data folder as it is mounted now.
     pub fn enter(&mut self, table: &Table, data: &Path, keys: &Path) {
-        let (place, folder) = (table.real(data), fingerprint(data));
+        let (place, folder) = (table.real(data), fingerprint(data.metadata()));
         let layers = table.layers(&place);
         let depth = layers.len().saturating_sub(1);
         let (link, of_keys) = (keys.join(LINK), table.layers(&table.real(keys)).pop());
         // Layers are counted where the keys were. Nor can a store lie beneath the mount that holds its keys.
-        let has_moved = self.keys != fingerprint(keys) || layers.last().copied() == of_keys;
+        let has_moved = self.keys != fingerprint_of_keys(keys) || layers.last().copied() == of_keys;
         let is_last_store = self.after_stamp(data).is_some_and(|it| it == CLOSED);
         if place != self.place || has_moved {
             self.depths.clear();
@@ -145,7 +166,7 @@ impl Note {
             is_apart: is_apart(table, it, keys),
             part: Some(it.part().into()),
         });
-        (self.place, self.folder, self.keys) = (place, folder, fingerprint(keys));
+        (self.place, self.folder, self.keys) = (place, folder, fingerprint_of_keys(keys));
     }
 
     /// The node has closed the store that it entered.

@@ -128,3 +128,14 @@ fn only_the_owners_store_is_moved_and_no_other_file() {
         ["notes"]
     );
 }
+
+#[test]
+fn a_row_that_rots_after_the_opening_fails_the_list_of_records() {
+    let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[KB]));
+    let mut disk = Disk::open(dir.path());
+    disk.put(&pack);
+    disk.commit(vec![Write::Stow(pack.id())]);
+    let database = rusqlite::Connection::open(dir.path().join("records.db")).unwrap();
+    database.execute("UPDATE stowage SET checksum = checksum / 2", []).unwrap();
+    assert!(disk.committer.all_records().is_err());
+}
