@@ -223,7 +223,7 @@ mod tests {
 
     fn add_rotten(store: &Store, pack: PackId, bytes: usize) {
         let staged = store.stage(&vec![1; bytes], false);
-        let (staged, origin) = (staged.unwrap(), Origin::Raw { attributes: Box::default() });
+        let (staged, origin) = (staged.unwrap(), Origin::Raw { attributes: [].into() });
         // Every pack is rotten, so each that is read to its end is reported.
         let blob = corvid_core::pack::Blob { hash: corvid_core::ids::Hash::of(b""), ..staged.blob };
         let label = Label { to: Vec::new(), priority: 5, due: None };

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::ids::{PackId, TaskId};
 use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
+use crate::pack::Attributes;
 use crate::vault::{Entry, PackSet, Vault};
 
 /// No name can hold it. It begins the key of each line that is not of raw data, so that a search
@@ -44,7 +45,7 @@ pub enum Fact {
     /// What its put on this node said besides the bytes, if that was not the default.
     Given {
         priority: u8,
-        attributes: Box<[(String, String)]>,
+        attributes: Attributes,
     },
 }
 

@@ -20,6 +20,7 @@ pub struct SizeLimits {
     /// no node with tokens of a plan that it cannot read.
     pub unasked_bytes: usize,
     /// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
+    /// Here and in the next two, an item with a long label or lineage counts as several.
     pub crowd_items: usize,
     /// No more packs are woken for repair while those awake hold this many items: about 13 MB.
     pub awake_items: usize,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use corvid_protocol::ids::PackId;
-use corvid_protocol::pack::{Manifest, Origin};
+use corvid_protocol::pack::Manifest;
 use corvid_protocol::time::{Millis, SECOND};
 use corvid_protocol::vault::{Clue, Entry, Share};
 
@@ -20,10 +20,8 @@ pub fn lines_of(manifest: &Manifest, mut take: impl FnMut(Tree, Line)) {
     for item in &manifest.items {
         let (name, made) = (item.name.as_bytes(), item.made.map(|it| (it.time() / SECOND) as u32));
         take(Tree::Names, Line { bytes: item.blob.size, made, ..line(name) });
-        if let Origin::Raw { attributes } = &item.origin {
-            for attribute in attributes {
-                take(Tree::Attributes, line(&[&encode(attribute), name].concat()));
-            }
+        for attribute in item.attributes() {
+            take(Tree::Attributes, line(&[&encode(&attribute), name].concat()));
         }
     }
 }

@@ -253,10 +253,10 @@ fn pack(node: &Inspector, copy: &Dataset) -> model::Pack {
 
 pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
     let item = dataset.item;
-    let (origin, attributes) = match &item.origin {
-        Origin::Raw { attributes } => (model::Origin::Raw, &attributes[..]),
-        Origin::Result(_) => (model::Origin::Result, &[][..]),
-        Origin::Log { .. } => (model::Origin::Log, &[][..]),
+    let origin = match &item.origin {
+        Origin::Raw { .. } => model::Origin::Raw,
+        Origin::Result(_) => model::Origin::Result,
+        Origin::Log { .. } => model::Origin::Log,
     };
     let mut copies = node.copies(&item.name);
     copies.retain(|copy| copy.item.blob.hash == item.blob.hash);
@@ -277,7 +277,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         keepers: dataset.keepers.iter().map(|&keeper| peer(node, keeper)).collect(),
         packs: copies.iter().map(|copy| pack(node, copy)).collect(),
         priority: dataset.priority,
-        attributes: attributes.iter().cloned().collect(),
+        attributes: item.attributes().map(|(key, value)| (key.into(), value.into())).collect(),
         flagged: !node.is_sound(dataset),
         refused: dataset.refused,
         withdrawn: node.withdrawal_of(dataset).map(|found| withdrawal(node, found)),

@@ -2,9 +2,10 @@
 
 use std::error::Error;
 
-use corvid_core::ids::NodeId;
-use corvid_core::io::{Command, Reply, SizeLimits};
+use corvid_core::ids::{Hash, NodeId};
+use corvid_core::io::{Command, Reply, SizeLimits, Staged};
 use corvid_core::node::inspect::{Filter, Inspector};
+use corvid_core::pack::Blob;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 use corvid_formats::scenario::{FaultKind, RawItem};
 use corvid_sim::{Options, Script, Simulation};
@@ -293,6 +294,42 @@ fn a_steady_intake_keeps_a_landers_memory_level_even_on_a_slow_disk() -> Outcome
         world.run_for(MINUTE)?;
         assert_eq!(landers.map(|it| stored(&world, it)), [20 * 60 * A_SECOND; 2]);
         audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn items_with_long_labels_leave_memory_sooner() -> Outcome {
+    let most_in_memory = |padding: usize,
+                          is_rover: bool|
+     -> Result<usize, Box<dyn std::error::Error>> {
+        let limits =
+            SizeLimits { crowd_items: 100, awake_items: 10, turn_items: 10, ..SizeLimits::REAL };
+        let script = Script::new().landers(2).nodes("rover", 1, "storage = '500 GB'\nslots = 0");
+        let mut world =
+            script.start_with(Options { limits, serves_api: true, ..Options::default() });
+        let [lander, other, rover] = world.ids(["lander-1", "lander-2", "rover-1"]);
+        world.connect(lander, other, FAST);
+        let (node, mut most) = (if is_rover { rover } else { lander }, 0);
+        for second in 0..200 {
+            for i in 0..5 {
+                let (name, attributes) =
+                    (format!("raw/{second}/{i}"), vec![("note".into(), "x".repeat(padding))]);
+                let blob = Blob { hash: Hash::of(name.as_bytes()), size: 100, tree: false };
+                world.command(
+                    node,
+                    Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes },
+                )?;
+            }
+            world.command(node, Command::Flush)?;
+            world.run_for(SECOND)?;
+            most = most.max(look(&world, node).items_in_memory());
+        }
+        Ok(most)
+    };
+    for is_rover in [false, true] {
+        let (short, long) = (most_in_memory(0, is_rover)?, most_in_memory(2_000, is_rover)?);
+        assert!(3 * long < 2 * short, "{long} long labels, and {short} short ones");
     }
     Ok(())
 }

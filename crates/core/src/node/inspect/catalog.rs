@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Inspector;
 use crate::ids::{NameKey, PackId};
 use crate::ledger::copies::PackCell;
-use crate::pack::{Item, Origin, SharedManifest};
+use crate::pack::{Item, SharedManifest};
 use crate::time::Millis;
 use crate::vault::{Clue, Entry, PackSet, Share, Vault};
 
@@ -80,11 +80,7 @@ impl Inspector<'_> {
 
 impl Filter {
     pub fn admits(&self, item: &Item) -> bool {
-        let attributes = match &item.origin {
-            Origin::Raw { attributes } => &attributes[..],
-            _ => &[],
-        };
-        let has = |(key, value)| attributes.iter().any(|pair| (&pair.0, &pair.1) == (key, value));
+        let has = |(key, value): (&String, &String)| item.attributes().any(|it| it == (key, value));
         let is_in = |span: &Range<Millis>| item.made.is_some_and(|it| span.contains(&it.time()));
         self.admits_name(&item.name)
             && self.made.as_ref().is_none_or(is_in)
@@ -321,7 +317,7 @@ pub(super) fn first_after<S: Ord + AsRef<str>>(
 mod tests {
     use super::*;
     use crate::ids::Hash;
-    use crate::pack::{Blob, Label, Manifest, Stamp};
+    use crate::pack::{Blob, Label, Manifest, Origin, Stamp};
     use crate::vault::Inventory;
 
     /// A vault that offers stretches by halves, and passes over all that it may.

@@ -39,6 +39,8 @@ pub struct Shelf {
     pub used_bytes: u64,
     /// Of the packs in memory.
     pub item_count: usize,
+    /// The [`Item::weight`] of those items, by which memory is bounded.
+    pub weight: usize,
     /// In order, those that have yet to be taken.
     name_changes: VecDeque<NameChange>,
 }
@@ -54,6 +56,8 @@ pub enum NameChange {
 pub struct Stored {
     pub manifest: SharedManifest,
     offsets: Vec<u64>,
+    /// The [`Item::weight`] of its items.
+    pub weight: usize,
     /// The items with the first and last of its raw names, once that has been asked.
     raw_ends: OnceCell<Option<[u16; 2]>>,
     /// As [`Manifest::plans`], which is asked for far more often than the items are read.
@@ -92,6 +96,7 @@ impl Stored {
     pub fn new(manifest: SharedManifest, usage: Usage, open: bool) -> Self {
         Self {
             offsets: manifest.extents().map(|(offset, _)| offset).collect(),
+            weight: manifest.items.iter().map(Item::weight).sum(),
             raw_ends: OnceCell::new(),
             plans: manifest.plans(),
             manifest,
@@ -153,6 +158,7 @@ impl Shelf {
             to_recheck,
             used_bytes,
             item_count: 0,
+            weight: 0,
             name_changes: VecDeque::new(),
         }
     }
@@ -246,6 +252,7 @@ impl Shelf {
             self.slots.push(None);
             self.slots.len() as u32 - 1
         });
+        self.weight += stored.weight;
         self.packs.insert(stored.manifest.id, slot);
         self.slot_of.insert(stored.manifest.id, slot);
         self.slots[slot as usize] = Some(stored);
@@ -254,11 +261,13 @@ impl Shelf {
     /// Adds an item to an open pack, and returns its index and offset.
     pub fn append(&mut self, pack: PackId, item: Item, full_bytes: u64) -> (usize, u64) {
         self.used_bytes += full_bytes;
+        self.weight += item.weight();
         let stored = self.get_mut(pack).expect("an open pack is on the shelf");
         let manifest = Arc::make_mut(&mut stored.manifest);
         let last = stored.offsets.last().zip(manifest.items.last());
         let offset = last.map_or(0, |(offset, item)| offset + item.blob.size);
         stored.usage.bytes += full_bytes;
+        stored.weight += item.weight();
         stored.offsets.push(offset);
         stored.raw_ends.take();
         let plan = item.task().map(|task| task.plan).filter(|plan| !stored.plans.contains(plan));
@@ -365,6 +374,8 @@ impl Shelf {
         agrees("the bytes on its shelf", self.used_bytes, bytes + stowed)?;
         let items = self.packs().map(|stored| stored.manifest.items.len()).sum();
         agrees("its number of items", self.item_count, items)?;
+        let weight = self.packs().flat_map(|it| &it.manifest.items).map(Item::weight).sum();
+        agrees("the weight of its items", self.weight, weight)?;
         agrees("its number of copies", self.names.values().map(SmallVec::len).sum(), items)?;
         agrees("its number of packs", self.slot_of.len(), self.slots.iter().flatten().count())?;
         for (&pack, &slot) in &self.packs {
@@ -392,6 +403,7 @@ impl Shelf {
         self.stowed.forget_copies();
         self.vacant.push(slot);
         self.item_count -= stored.manifest.items.len();
+        self.weight -= stored.weight;
         let mut gone = Vec::new();
         for (index, item) in stored.manifest.items.iter().enumerate() {
             let name = NameKey::of(&item.name);

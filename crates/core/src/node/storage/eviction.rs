@@ -263,7 +263,7 @@ impl StorageMut<'_> {
         if self.is_over() && self.storage.shelf.packs().all(is_pin) {
             self.clear_excess(Rung::Pinned);
         }
-        if self.cx.spec().role == Role::Rover && self.storage.shelf.item_count > ROVER_ITEMS {
+        if self.cx.spec().role == Role::Rover && self.storage.shelf.weight > ROVER_ITEMS {
             self.trim_idle_items();
         }
     }
@@ -272,18 +272,18 @@ impl StorageMut<'_> {
     fn trim_idle_items(&mut self) {
         let level = EvictionLevel::Cached;
         // This count takes a look at each pack, and the next at each name.
-        if self.spares(level).map(|it| it.manifest.items.len()).sum::<usize>() <= ROVER_ITEMS {
+        if self.spares(level).map(|it| it.weight).sum::<usize>() <= ROVER_ITEMS {
             return;
         }
         let idle = Vec::from_iter(self.spares(level).filter(|it| {
             self.is_within(level, it)
                 && !self.requests.awaits_reader(it.manifest.id, it.usage.reads, self.cx.now)
         }));
-        let items: usize = idle.iter().map(|stored| stored.manifest.items.len()).sum();
+        let items: usize = idle.iter().map(|stored| stored.weight).sum();
         if items > ROVER_ITEMS {
-            let goal = self.storage.shelf.item_count.saturating_sub(items) + ROVER_ITEMS / 10 * 8;
+            let goal = self.storage.shelf.weight.saturating_sub(items) + ROVER_ITEMS / 10 * 8;
             let packs = self.least_valuable_first(idle.into_iter());
-            self.evict_among(packs, level, |this| this.storage.shelf.item_count > goal);
+            self.evict_among(packs, level, |this| this.storage.shelf.weight > goal);
         }
     }
 

@@ -169,9 +169,11 @@ impl StorageMut<'_> {
             },
         ));
         let mut known = earlier.iter().map(|it| &it.attributes).chain(here.iter().copied());
-        match known.find(|attributes| given.iter().all(|pair| attributes.contains(pair))) {
+        match known
+            .find(|attributes| given.iter().all(|(key, value)| attributes.contains(key, value)))
+        {
             Some(attributes) => Ok(Origin::Raw { attributes: attributes.clone() }),
-            None if here.is_empty() => Ok(Origin::Raw { attributes: given.into() }),
+            None if here.is_empty() => Ok(Origin::Raw { attributes: given.into_iter().collect() }),
             None => Err(Refusal::OtherAttributes(name.into())),
         }
     }

@@ -116,8 +116,7 @@ impl StorageMut<'_> {
             && let Some((rank, pack)) = self.next_in_line(&mut line)
         {
             self.review_pack(pack, false);
-            let items =
-                self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
+            let items = self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.weight);
             let (can_wait, was_secure) = (self.is_sound(pack), self.has_secure_keepers(pack));
             let entry = Awake { woken: self.cx.now, items, can_wait, was_secure, rank };
             self.storage.repairs.awake.insert(pack, entry);

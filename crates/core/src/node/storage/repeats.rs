@@ -21,7 +21,7 @@ use crate::io::Refusal;
 use crate::ledger::copies::{PackCell, Renewal};
 use crate::ledger::rolls::Fingerprint;
 use crate::node::context::Context;
-use crate::pack::{Blob, Item, Manifest, Origin};
+use crate::pack::{Attributes, Blob, Item, Manifest, Origin};
 use crate::plan::DEFAULT_PRIORITY;
 
 #[derive(Debug, Default)]
@@ -53,7 +53,7 @@ pub enum Admission {
 pub(super) struct Earlier {
     pack: PackId,
     pub priority: u8,
-    pub attributes: Box<[(String, String)]>,
+    pub attributes: Attributes,
 }
 
 impl Storage {

@@ -146,7 +146,14 @@ impl StorageMut<'_> {
     }
 
     fn is_crowded(&self) -> bool {
-        self.storage.shelf.item_count > self.cx.limits.crowd_items
+        self.storage.shelf.weight > self.cx.limits.crowd_items
+    }
+
+    /// Heavy items wait less, so that no more memory pours in meanwhile than with plain ones.
+    fn haste(&self) -> Millis {
+        let shelf = &self.storage.shelf;
+        (HASTE * shelf.item_count.max(1) as Millis / shelf.weight.max(1) as Millis)
+            .clamp(TURN_GAP, HASTE)
     }
 
     pub(super) fn room_margin(&self) -> u64 {
@@ -155,7 +162,7 @@ impl StorageMut<'_> {
 
     fn may_stow(&self, stored: &Stored) -> bool {
         let Stored { manifest, usage, .. } = stored;
-        let unused_for = if self.is_crowded() { HASTE } else { STOWED_AFTER };
+        let unused_for = if self.is_crowded() { self.haste() } else { STOWED_AFTER };
         let delivered = |cell: &PackCell| {
             self.storage.bound_for(self.cx, manifest).iter().all(|&node| !cell.awaited_by(node))
         };
@@ -361,7 +368,8 @@ impl StorageMut<'_> {
     pub fn stow_in_time(&mut self) {
         self.storage.shelf.stowed.forget_reads();
         let hurries = self.is_crowded() && self.storage.stowing.idle.is_empty();
-        let rest = (self.storage.stowing.staying as Millis * REST_A_PACK).clamp(HASTE, SEARCH_GAP);
+        let rest =
+            (self.storage.stowing.staying as Millis * REST_A_PACK).clamp(self.haste(), SEARCH_GAP);
         let next_search =
             self.storage.stowing.last_search + if hurries { rest } else { SEARCH_GAP };
         if self.cx.spec().role != Role::Rover && self.cx.is_due(next_search) {
@@ -390,8 +398,7 @@ impl StorageMut<'_> {
     fn take_turn_at_stowing(&mut self) {
         let Stowing { cut_short, items_left, .. } = self.storage.stowing;
         // However fast items come, and however slow the disk is, more go than came.
-        let came =
-            cut_short.map_or(0, |_| self.storage.shelf.item_count.saturating_sub(items_left));
+        let came = cut_short.map_or(0, |_| self.storage.shelf.weight.saturating_sub(items_left));
         self.stow_indexed();
         let mut items = 0;
         while items < self.cx.limits.turn_items + came {
@@ -402,7 +409,7 @@ impl StorageMut<'_> {
                 self.storage.shelf.to_recheck.remove(pack);
             }
             let Some(stored) = self.storage.shelf.get(pack) else { continue };
-            items += stored.manifest.items.len();
+            items += stored.weight;
             if to_recheck.is_none() && self.may_stow(stored) {
                 self.cx.write(Write::Stow(pack));
                 if self.is_crowded() {
@@ -413,6 +420,6 @@ impl StorageMut<'_> {
         let hurries = self.is_crowded() && self.cx.spec().role != Role::Rover;
         self.storage.stowing.cut_short = self.end_turn(hurries);
         self.storage.stowing.next_turn = self.cx.now + TURN_GAP;
-        self.storage.stowing.items_left = self.storage.shelf.item_count;
+        self.storage.stowing.items_left = self.storage.shelf.weight;
     }
 }

@@ -47,7 +47,7 @@ impl StorageMut<'_> {
                 self.stow(pack);
             }
         }
-        let (overflow, items) = (&mut self.storage.repairs.overflow, self.storage.shelf.item_count);
+        let (overflow, items) = (&mut self.storage.repairs.overflow, self.storage.shelf.weight);
         overflow.items_left = overflow.items_left.min(items);
         let has_grown =
             overflow.indexing.is_empty() && items > overflow.items_left + self.cx.limits.turn_items;
@@ -61,7 +61,7 @@ impl StorageMut<'_> {
 
     /// What would leave last goes first, and of that the oldest.
     fn find_overflow(&mut self) {
-        let (items, limits) = (self.storage.shelf.item_count, self.cx.limits);
+        let (items, limits) = (self.storage.shelf.weight, self.cx.limits);
         let rank = |stored: &Stored| {
             let manifest = &stored.manifest;
             (
@@ -70,6 +70,7 @@ impl StorageMut<'_> {
                 stored.usage.arrived,
                 manifest.id,
                 manifest.items.len(),
+                stored.weight,
             )
         };
         let awake = &self.storage.repairs.awake;
@@ -77,22 +78,23 @@ impl StorageMut<'_> {
             .filter(|it| is_overflow(it) && !awake.contains_key(&it.manifest.id));
         let mut kept = Vec::from_iter(kept.map(rank));
         kept.sort_unstable();
-        let count: usize = kept.iter().map(|&(.., items)| items).sum();
+        let count: usize = kept.iter().map(|&(.., weight)| weight).sum();
         let room = limits.crowd_items.saturating_sub(limits.awake_items);
         // The commit has to index each item, so it is kept short.
-        let (goal, mut chosen) = (count.saturating_sub(room).min(2 * limits.turn_items), 0);
-        for (.., pack, items) in kept {
+        let (goal, mut chosen, mut indexed) = (count.saturating_sub(room), 0, 0);
+        for (.., pack, items, weight) in kept {
             if chosen < goal
+                && indexed < 2 * limits.turn_items
                 && self.storage.shelf.in_memory(pack).is_some_and(|it| self.may_overflow(it))
             {
                 crate::cover!("a rover stows");
-                chosen += items;
+                (chosen, indexed) = (chosen + weight, indexed + items);
                 self.cx.write(Write::Stow(pack));
                 self.storage.repairs.overflow.indexing.push(pack);
             }
         }
         let overflow = &mut self.storage.repairs.overflow;
-        let has_more = chosen >= 2 * limits.turn_items;
+        let has_more = indexed >= 2 * limits.turn_items;
         overflow.items_left = if has_more { 0 } else { items - chosen };
         overflow.next_search = self.cx.now + IN_USE;
         if has_more {
@@ -116,8 +118,8 @@ impl StorageMut<'_> {
             return;
         }
         self.trim();
-        let most = self.storage.shelf.item_count + self.cx.limits.turn_items;
-        while self.storage.shelf.item_count < most
+        let most = self.storage.shelf.weight + self.cx.limits.turn_items;
+        while self.storage.shelf.weight < most
             && let Some(pack) = self.storage.stowing.cached.take_from(PackId::default())
         {
             self.review_pack(pack, false);
