@@ -15,3 +15,9 @@ The same false alarm met an operator who copied a stopped store to a new disk an
 **Cost.** An outdated copy of the whole folder, keys included, that is mounted over the original looks just like a move. A node that cannot look beneath it takes it for a restored backup, and reports nothing. Nor does the stamp tell a copy that was cut short. Each start writes the note.
 
 **What lost.** A time limit on abstaining would end every false alarm, but also every true one, whose hidden votes can come back. So the copy of a store that was killed still raises the alarm, and `corvid nodes` says how to end it.
+
+**What is left.** Two false alarms, each with a test in the same file that is expected to fail. Both were only argued.
+
+- `a_whole_copy_of_a_store_that_was_killed_raises_no_alarm`. A copy from after the kill looks like one from before the last commit. To tell them apart, each commit would have to be noted beside the keys, at a second sync.
+  Where both share a file system, hard links to the covered database and its log would do. That was not built, since a move tells shared files by their links.
+- `an_empty_folder_that_is_bound_in_the_disks_place_raises_no_alarm`. A container whose disk is away is given the bare mount point, which is just such a folder. No rule can tell the two apart, and there the alarm is true.

@@ -12,11 +12,15 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **A task can still [fail beside its unsaved result](known-task-fails-beside-sound-result.md)** if it was claimed, and then its version or its last host goes. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
-- **Only read, or seen on older code:** [a spent quota of inodes](no-inodes-never-evicts.md), [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md),
   [rot in the index of names](rot-in-the-books-index.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
+- **Only read, or seen on older code:** [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md),
+  [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [a twin's bytes in the console](logs-hide-failed-twin.md)
+  and [Unicode forms](get-force-merges-names-by-case.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
   [a pattern that names a folder](slash-word-opens-all-files.md) and
   [two false alarms about stores](moved-node-abstains-for-good.md). Each page has its smaller remainders too.
+  [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md)
+  and [the console](console-misreports.md). Each page has its smaller remainders too.
 
 These are costs and gaps in the checks:
 

@@ -27,4 +27,4 @@ With 300,000 names, in processor time of a test build, three runs each:
 | Making the index | 0.45 to 0.58 s | 1.05 to 1.14 s |
 | Its size | 8.9 MB | 10.7 MB |
 
-**What is left.** A line that vanishes whole, as when the count in a page's header rots, is missed until the scrub comes to it.
+A line that vanishes whole is missed too, since [each has the checksum of the one before](book-bit-seals-short.md). `a_line_that_has_vanished_from_the_index_is_missed_before_anything_rests_on_that` shows that.

@@ -33,3 +33,4 @@ The cost is that a start keeps its disk's clocks, at 32 bytes each.
 **What no rule can tell.** Suppose that no waking node has heard of the sleepers' last starts. In one history they meet the dead node's last start, and then sleep for 60 hours.
 In another all three sleep first, with stopped wall clocks, then meet, and the two restart at once. Every disk and message is the same, and the news is 61 hours old in one and an hour in the other.
 A node takes it for old if all of its first news lags, and otherwise for young. Taking it always for old would start a repair after each slow letter.
+`and_if_no_waking_node_has_heard_of_their_last_starts` is the first history, and is expected to fail.

@@ -355,6 +355,33 @@ fn a_covered_store_is_feared_only_if_the_node_has_run_on_it_since_it_was_copied(
 }
 
 #[test]
+#[should_panic(expected = "it abstains")]
+fn a_whole_copy_of_a_store_that_was_killed_raises_no_alarm() {
+    // The inner run has passed only if it failed in these words.
+    assert!(std::panic::catch_unwind(in_own_namespace).unwrap(), "it abstains");
+    let basin = with_a_frame();
+    let _disk = disk_of(&basin);
+    shell(&basin, &format!("cp -a data/. disk; {MOUNT}"));
+    let fears = fears_a_covered_store(&basin);
+    shell(&basin, "umount --lazy data");
+    assert!(!fears, "it abstains");
+}
+
+#[test]
+#[should_panic(expected = "it abstains")]
+fn an_empty_folder_that_is_bound_in_the_disks_place_raises_no_alarm() {
+    assert!(std::panic::catch_unwind(in_own_namespace).unwrap(), "it abstains");
+    let (basin, _disk) = on_a_disk();
+    basin.fleet.node("r1").kill();
+    shell(&basin, "umount --lazy data; mkdir empty; mount --bind empty data");
+    basin.restart("r1");
+    put(&basin, "raw/new");
+    let is_reported = is_reported(&basin, "r1");
+    shell(&basin, "umount --lazy data");
+    assert!(!is_reported, "it abstains");
+}
+
+#[test]
 fn a_store_that_was_brought_up_to_date_in_a_folder_of_a_new_disk_is_used_there() {
     if in_own_namespace() {
         let basin = stopped();

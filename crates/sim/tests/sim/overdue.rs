@@ -224,10 +224,23 @@ fn so_it_does_if_the_sleepers_wall_clock_stood_still() {
 
 #[test]
 fn and_if_its_first_peer_slept_as_long() {
+    sleep_side_by_side(false);
+}
+
+#[test]
+#[should_panic(expected = "its sleep is left out")]
+fn and_if_no_waking_node_has_heard_of_their_last_starts() {
+    sleep_side_by_side(true);
+}
+
+fn sleep_side_by_side(restart_unheard: bool) {
     let (mut world, [sleeper, dead]) = linked(Script::new()).unwrap();
     let (all, [other]) = (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["rover-2"]));
     world.cut_all(&all);
     world.connect_all(&[sleeper, other, dead], FAST);
+    for rover in [sleeper, other].into_iter().filter(|_| restart_unheard) {
+        world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    }
     world.inject(dead, FaultKind::Crash { lasting: MINUTE });
     world.run_for(2 * HOUR).unwrap();
     world.inject(dead, FaultKind::Destroy);
