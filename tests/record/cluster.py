@@ -78,7 +78,7 @@ class Cluster(Nodes):
         folder: Path,
         nodes: dict[str, Json],
         scale: int = 1,
-        silence: str = "48h",
+        silence_hours: int = 48,
         letters: Iterable[Pair] = (),
         unlinked: Iterable[Pair] = (),
         mounts: bool = False,
@@ -88,6 +88,8 @@ class Cluster(Nodes):
         checked: Iterable[str] = (),
         previous: Path | None = None,
         bad: Mapping[str, str] = {},
+        ghosts: int = 0,
+        unsure: Iterable[str] = (),
     ) -> None:
         """`nodes` maps each name, which starts with its role, to its keys in the fleet file.
 
@@ -96,10 +98,11 @@ class Cluster(Nodes):
         The kinds in `checked` have `checks_writes`, so that one run of them is enough on any node.
         With `previous`, that program makes the fleet, and each node runs it until its upgrade.
         `bad` maps a node that runs the kind `tally` wrongly to its fault.
+        `ghosts` more rovers are in the fleet file and never run. The nodes in `unsure` have no sandbox.
         """
         super().__init__(corvid, Path(folder).resolve(), "nodes", rate, delay)
         self.nodes, self.names, self.scale = nodes, list(nodes), scale
-        self.silence, self.version = silence, 1
+        self.silence_hours, self.version = silence_hours, 1
         self.asleep: set[str] = set()
         self.mounted: list[Path] = []
         self.roomy = all(keys["storage"].endswith("GB") for keys in nodes.values()) and not mounts
@@ -108,7 +111,8 @@ class Cluster(Nodes):
             and not mounts
         )
         self.scrub, self._offset, self.usual_scale = scrub, 0, scale
-        self.checked, self.bad = set(checked), bad
+        self.checked, self.bad, self.unsure = set(checked), bad, set(unsure)
+        self.ghosts = [f"rover-{100 + n}" for n in range(ghosts)]
         self.programs = dict.fromkeys([*nodes, *NEWCOMERS], str(previous)) if previous else {}
         self.letters = {frozenset(pair) for pair in letters}
         self.sessions = (
@@ -155,6 +159,8 @@ class Cluster(Nodes):
         path = self.home(name) / "node.toml"
         head = re.split(r"(?m)^(?:listen = |radios = |\[api\])", path.read_text())[0]
         self.epoch = datetime.fromisoformat(tomllib.loads(head)["mission_epoch"]).timestamp()
+        if name in self.unsure:
+            head = "sandbox = false\n" + head
         if name in self.bad:
             (self.dir / "fault").mkdir()
             (self.dir / "fault" / "tally").write_text(self.bad[name] + "\n")
@@ -180,8 +186,9 @@ class Cluster(Nodes):
         self.start(name)
 
     def _sign(self) -> None:
-        text = f'name = "record"\nmax_drift_ppm = 200\nsilence = "{self.silence}"\nscrub = "{self.scrub}s"\n'
-        for name, keys in self.nodes.items():
+        text = f'name = "record"\nmax_drift_ppm = 200\nsilence = "{self.silence_hours}h"\nscrub = "{self.scrub}s"\n'
+        ghosts: dict[str, Json] = {name: {"storage": "1 GB", "slots": 1} for name in self.ghosts}
+        for name, keys in (self.nodes | ghosts).items():
             text += f'[[node]]\nname = "{name}"\nrole = "{name.split("-")[0]}"\n' + "".join(
                 f"{key} = {json.dumps(value)}\n" for key, value in keys.items()
             )

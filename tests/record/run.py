@@ -13,12 +13,15 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import check
+import judge
 from aliases import Json, Pair
 from cluster import KINDS, Cluster
-from ordeals import FAULTS, STORIES, Ordeals
+from families import STORIES
+from hot import FAULTS
+from views import Views
 
 CHECKED = {"random": check.RANDOM, "all": tuple(KINDS), "none": ()}
-ON_REQUEST = ("twin", "survey")
+ON_REQUEST = ("twin", "survey", "rulings")
 
 
 def chosen(table: Mapping[str, float], text: str) -> dict[str, float]:
@@ -28,6 +31,10 @@ def chosen(table: Mapping[str, float], text: str) -> dict[str, float]:
         else [name for name in text.split(",") if name != "none"]
     )
     return {name: table[name] for name in names}
+
+
+def hours(text: str) -> int:
+    return int(text.removesuffix("h"))
 
 
 def fleet(args: argparse.Namespace) -> dict[str, Json]:
@@ -75,7 +82,7 @@ def main() -> int:
         help="real seconds without a change that end the run",
     )
     parser.add_argument("--scale", type=int, default=20, help="the nodes' time_scale")
-    parser.add_argument("--silence", default="48h")
+    parser.add_argument("--silence", type=hours, default="48h", help="in whole hours")
     parser.add_argument("--rate", type=float, default=1.5, help="stories begun in a second")
     parser.add_argument("--pace", type=float, default=1, help="a factor on the time between faults")
     parser.add_argument(
@@ -153,6 +160,12 @@ def main() -> int:
         choices=list(CHECKED),
         help="the kinds that have checks_writes; on unsure nodes, a kind with random bytes is seldom accepted otherwise",
     )
+    parser.add_argument(
+        "--ghosts", type=int, default=0, help="retired rovers that never run; 124 make the fleet a large one"
+    )
+    parser.add_argument(
+        "--unsure", type=lambda text: text.split(","), default=[], help="nodes without a sandbox, as a,b"
+    )
     parser.add_argument("--stories", default="all", help=",".join(STORIES))
     parser.add_argument("--faults", default="all", help="none, or some of " + ",".join(FAULTS))
     parser.add_argument(
@@ -179,9 +192,11 @@ def main() -> int:
         checked=CHECKED[args.checks_writes],
         previous=args.previous,
         bad={"rover-2": f"{round(args.spoils * 256)} {args.bad_rover}"} if args.bad_rover else {},
+        ghosts=args.ghosts,
+        unsure=args.unsure,
     )
     try:
-        work = Ordeals(
+        work = Views(
             cluster,
             folder / "record.jsonl",
             args.seed,
@@ -199,7 +214,7 @@ def main() -> int:
             work.lose_two(args.calm)
         print("recorded", flush=True)
         try:
-            return check.report(folder / "record.jsonl")
+            return judge.report(folder / "record.jsonl")
         finally:
             sys.stdout.flush()
             time.sleep(args.linger)
