@@ -151,7 +151,7 @@ browserTest("a replaced task or result says so, and takes no order", async (rig)
     await visit(page, name);
     await page.getByRole("heading", { name, exact: true }).waitFor();
     const card = page.locator(".card", { hasText: /^TaskState/ });
-    await card.locator(".badge", { hasText: "replaced" }).waitFor();
+    await card.locator(".badge", { hasText: name === "gone" ? "dropped" : "replaced" }).waitFor();
     assert.equal(await page.getByTitle(/retried/).count(), 0);
     assert.equal(await page.getByRole("button", { name: /Retry|Cancel/ }).count(), 0);
     assert.match(corvid("tasks", "p"), new RegExp(`^${name} .*replaced`, "m"));
