@@ -14,6 +14,8 @@ A crowded lander keeps a pack for 30 s, so its memory follows its intake. That t
 
 **Tests.** `items_with_long_labels_leave_memory_sooner` in crates/sim/tests/sim/waking.rs failed before. `they_encode_and_compare_as_lists_of_pairs_and_take_no_more_memory` guards the encoding.
 
+**Measured.** One run each of the script, with a test build on a busy machine. With 160,000 puts on the rover, it peaked at 231 MB and took over ten minutes. With them on a lander, that peaked at 247 MB. The control stays under 100 MB.
+
 **Cost.** Heavy items are stowed sooner, and each attribute is a line of the index, so a long run of such puts is slow. Results of about 15 inputs or more are heavy too.
 
 **What is left.** No put waits for a lander that cannot stow, as when it has no second keeper. That holds for plain items too. It is by reading.
