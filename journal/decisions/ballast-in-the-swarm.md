@@ -17,4 +17,6 @@ Each check catches a planted bug. The flood looks only at raw data and pins, and
 **What the first 60 seeds found.** Two probes failed, since [data waited for a link that had ended](../bugs/data-waits-for-a-link-that-has-ended.md). The probe now begins four hours after the last storm, which that fix needs.
 Seed 2008000047 lost a repeated put whose first copy had rotted. That was the simulator's fault: the daemon [reads that copy first](../bugs/put-discarded-for-rotten-copy.md), and now the simulator does too.
 
+**A wrong guess.** The first ballast had tasks with one absent input each. Such a task waits for its lead input without asking, so it filled no window, and the planted bug was caught only by chance, until other changes shifted the seeds. Each such task now has its lead, and lacks 80 others.
+
 **Cost.** A seed takes about 13 CPU seconds. Five run in the tests.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
+use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use corvid_formats::{Scenario, Source, parse_plan};
 
@@ -16,6 +17,7 @@ use crate::{Simulation, Whim};
 
 /// Twenty times the names that a node with small limits asks for at once.
 const ABSENT_NAMES: u32 = 640;
+const STARVED_TASKS: u32 = 8;
 const STUCK_TASKS: u32 = 80;
 const SMALL_PLANS: u32 = 40;
 const PINS: u32 = 2_000;
@@ -47,9 +49,17 @@ pub fn draw(dice: &mut Dice, scenario: &Scenario, group: &[NodeId], healed: Mill
     let mut commands = Vec::new();
     for &node in &present {
         let name = &fleet.node(node).name;
-        let keys = format!("inputs = ['absent/{name}/{{i}}']\nnodes = ['{name}']\npriority = 9");
-        let plan = submit(fleet, &format!("starved-{name}"), ABSENT_NAMES, &keys);
-        commands.push((dice.moment(&(0..healed)), node, plan));
+        let (at, each) = (dice.moment(&(0..healed)), ABSENT_NAMES / STARVED_TASKS);
+        // A task asks for nothing until it has its lead input.
+        for lead in (1..=STARVED_TASKS).map(|number| format!("lead/{name}/{number}")) {
+            let blob = blob(answer(&lead, []), 1_000);
+            commands.push((at, node, whims::put(lead, blob, DEFAULT_PRIORITY)));
+        }
+        let keys = format!(
+            "inputs = ['lead/{name}/{{i}}', 'absent/{name}/{{i}}/{{1..{each}}}']\n\
+             nodes = ['{name}']\npriority = 9"
+        );
+        commands.push((at, node, submit(fleet, &format!("starved-{name}"), STARVED_TASKS, &keys)));
         if !dark.is_empty() {
             let hosts = [name, &fleet.node(dice.pick(&dark)).name];
             let keys = format!("verify = true\nnodes = {hosts:?}\npriority = 9");
