@@ -100,9 +100,9 @@ impl Directory {
         [taken().filter(|&it| self.scale.is_heavy(it)).sum(), taken().sum()]
     }
 
-    /// False if a heavy plan that is not needed yet would leave under half of the room to those that are.
+    /// False if a plan that is not needed yet would leave under half of the room to those that are.
     pub fn has_spare_room_for(&self, bytes: usize) -> bool {
-        !self.scale.is_heavy(bytes) || self.bytes_taken()[0] + bytes <= self.scale.0 / 2
+        !self.scale.counts(bytes) || self.bytes_taken()[1] + bytes <= self.scale.0 / 2
     }
 
     /// Has idle plans doze until the rest fit. The last that woke is spared, since it may be in use.

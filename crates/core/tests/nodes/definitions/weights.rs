@@ -172,6 +172,26 @@ fn a_heavy_standing_plan_makes_fewer_repeats_ahead_and_misses_none() {
     }
 }
 
+#[test]
+fn early_repeats_of_any_weight_leave_room_for_a_planners_plan() {
+    for text_bytes in [4_000, 20_000] {
+        let mut bench = with_little_memory();
+        bench.link_all();
+        for name in ["a", "b", "c", "d"] {
+            let repeat = Repeat { variable: "n".into(), period: HOUR, ..Repeat::default() };
+            let args = vec!["x".repeat(text_bytes)];
+            let draft = Draft::from_iter([BlockDef {
+                args,
+                ..block(&format!("{name}/{{n}}"), 1, &[], false)
+            }]);
+            let first = draft.into_standing(name.into(), vec![], repeat, &bench.fleet).unwrap();
+            bench.submit(0, first.def());
+        }
+        bench.wait(10 * MINUTE);
+        bench.submit(0, &heavy("late", &[]));
+    }
+}
+
 /// Rows whose names have no part in common that tells one plan from the next.
 fn rows(sol: u32) -> PlanDef {
     let row = |k| BlockDef {
