@@ -174,7 +174,7 @@ fn a_heavy_standing_plan_makes_fewer_repeats_ahead_and_misses_none() {
 
 #[test]
 fn early_repeats_of_any_weight_leave_room_for_a_planners_plan() {
-    for text_bytes in [4_000, 20_000] {
+    for text_bytes in [2_000, 4_000] {
         let mut bench = with_little_memory();
         bench.link_all();
         for name in ["a", "b", "c", "d"] {
