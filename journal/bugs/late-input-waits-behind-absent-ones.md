@@ -18,4 +18,4 @@ It keeps the latest 512 such packs for each node, until the task has run or move
 
 **Test.** `an_input_that_comes_late_passes_the_absent_ones_of_its_block`, at two sizes and over two hops, failed before. Its first version passed without the fix: the late name was the task's lead input, which has a signal of its own.
 
-**What is left.** A standing fetch is in no plan, so a name that comes late among thousands of those waits for its turn, unless a client asks again.
+**What is left.** [A restart forgets it.](restart-forgets-late-input.md) A standing fetch is in no plan, so a name that comes late among thousands of those waits for its turn, unless a client asks again.
