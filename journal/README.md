@@ -13,6 +13,7 @@ at the time of its writing, and [the manual](../README.md#the-manual) of today's
 Each page has a problem, the options, and the reason for the choice. A `.patch` beside a page is a design that lost.
 
 - [A backlog flows to room](decisions/a-backlog-flows-to-room.md)
+- [A backlog is sifted, not listed](decisions/a-backlog-is-sifted.md)
 - [A base closes a task only once two nodes know its run](decisions/two-nodes-know-the-run.md)
 - [A bound with slots and link volumes](decisions/roofline.md)
 - [A dialled link with delay and real loss](decisions/lossy-dialled-links.md)
@@ -130,6 +131,7 @@ Each page has a problem, the options, and the reason for the choice. A `.patch` 
 - [Standing plans](decisions/standing-plans.md)
 - [Starting on an old store](decisions/starting-on-an-old-store.md)
 - [Stems for data that does not drain](decisions/stems-for-undrained-data.md)
+- [Steps of the node's thread](decisions/steps-of-the-nodes-thread.md)
 - [Stores that keep pace](decisions/stores-that-keep-pace.md)
 - [Stowing: a lander's memory over many sols](decisions/stowing.md)
 - [Submitting ahead](decisions/submitting-ahead.md)
@@ -245,7 +247,6 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 
 - ["Every known pack is on two nodes" while results were lost](bugs/open-pack-gives-all-clear.md)
 - ["Only one copy" counted more datasets than it listed (W4)](bugs/w4-only-one-copy-count.md)
-- [`*` in the working folder matches a folder that the program did not make](bugs/link-in-working-folder.md)
 - [`--json` dropped warnings](bugs/json-drops-warnings-of-wait-and-try.md)
 - [`--json` printed two values, half a value or none](bugs/json-output-not-one-value.md)
 - [`--latest` served a redo that was built on a replaced result](bugs/outdated-redo-passes-for-latest.md)
@@ -283,6 +284,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`init` signed another bundle for unchanged files, whose parts no node had](bugs/first-init-stops-python-bundles.md)
 - [`init` signed folders of a bundle that never existed together](bugs/bundle-torn-between-folders.md)
 - [`init` undid an interrupted rekey or retirement](bugs/cut-rekey-keeps-old-key.md)
+- [`ln`, `mv`, `rm` and `sed -i` of an input failed](bugs/inputs-cannot-be-moved.md)
 - [`ls --unsaved` left out accepted results](bugs/unsaved-omits-accepted-results.md)
 - [`nodes` left records out of a disk's use (K22)](bugs/k22-disk-use-leaves-out-records.md)
 - [`put --each` said `saved` of refused files](bugs/put-each-says-saved-with-nothing-stored.md)
@@ -349,7 +351,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A corrected repeat that had begun missed a redo, unmarked](bugs/begun-correction-misses-redo.md)
 - [A correction of 0.7.0 that names a redo stayed outdated for good (partly fixed)](bugs/upgraded-named-redo-stays-outdated.md)
 - [A correction of a repeat was lost when that was made again several times](bugs/remade-repeat-loses-correction.md)
+- [A correction that had waited for sols missed a redo, with no mark](bugs/long-waiting-correction-misses-redo.md)
 - [A covered store that did not fit beside the keys stayed hidden](bugs/small-root-leaves-store-covered.md)
+- [A covered store with a rotten `FORMAT` was forgotten](bugs/rotten-format-hides-covered-store.md)
 - [A CSV plan split a name at a vertical bar](bugs/csv-bar-splits-input.md)
 - [A cut archive was taken, and a whole one was not found in place](bugs/tar-trees-misjudged.md)
 - [A cut copy of the fleet file stopped a node at its next start](bugs/cut-copy-of-fleet-file-stops-node.md)
@@ -418,6 +422,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A kill during the move of a covered store made the node merge it into itself](bugs/cut-move-merges-store-into-itself.md)
 - [A kill during the upgrade made a later seal short](bugs/killed-upgrade-seals-short.md)
 - [A kill late in the move of a covered store stopped every start](bugs/cut-move-leaves-no-store.md)
+- [A kill lost all of a pack's spooled pieces](bugs/kill-loses-spooled-pieces.md)
 - [A lander deleted pinned data for transfers that had yet to come](bugs/room-for-transfers-that-never-come.md)
 - [A lander of the same basin kept third copies from going to another](bugs/basin-rule-blocks-third-copy.md)
 - [A lander that became a relay kept what it had stowed](bugs/new-relay-keeps-stowed-data.md)
@@ -462,6 +467,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A mark revived an outdated acknowledgment](bugs/mark-revives-outdated-acknowledgment.md)
 - [A marked result never reached its new home](bugs/marked-result-never-reaches-home.md)
 - [A mate's result took a rover's two days](bugs/mates-result-takes-two-days.md)
+- [A merge deleted the packs whose rows it could not read](bugs/merge-deletes-pack-with-rotten-row.md)
 - [A merge forgot what the spare store was asked to fetch](bugs/merge-drops-fetch-requests.md)
 - [A merge left out a rotten put without a word](bugs/merge-drops-rotten-put-unlogged.md)
 - [A merge that lacked inodes was never tried again](bugs/freed-inodes-never-end-leftover.md)
@@ -493,8 +499,10 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A pack that needs two passes never arrives if its sender restarts between them](bugs/letters-restart-resends-from-zero.md)
 - [A pack that was closed on a full disk never got its backup](bugs/full-disk-drops-backup-for-good.md)
 - [A pack that was posted on a dead route waited behind all others on a live one](bugs/dead-route-demotes-urgent-pack.md)
+- [A pass and a contact undid each other](bugs/pass-and-contact-undo-each-other.md)
 - [A passing read error deleted the only copy](bugs/read-error-deletes-only-copy.md)
 - [A path joined to `{output}` emptied the result](bugs/joined-output-path-empties-result.md)
+- [A path that is joined to the working folder leads nowhere](bugs/link-in-working-folder.md)
 - [A pause passed for contact](bugs/pause-passes-for-contact.md)
 - [A pause used up a suspendable task's time limit](bugs/pause-uses-up-time-limit.md)
 - [A peer said that a halted run was running](bugs/halted-run-reads-as-running.md)
@@ -513,7 +521,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A power cut undid a restore over the old files](bugs/power-cut-after-restore-in-place.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
 - [A program that lists a bundle's folder gets another order on each node](bugs/bundle-lists-differ-between-nodes.md)
-- [A program that prints loses its input's name by a cut at the first dot (open)](bugs/printing-program-cut-at-dot.md)
+- [A program that prints loses its input's name by a cut at the first dot](bugs/printing-program-cut-at-dot.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
 - [A put after a restore was deleted with an old standby](bugs/restored-standby-loses-new-put.md)
 - [A put bound a file that was open behind a FUSE share](bugs/put-binds-open-file-on-fuse-share.md)
@@ -531,6 +539,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A readable folder that was away for a moment gave a short result](bugs/readable-gap-cuts-accepted-run.md)
 - [A rebuilt lander gave its room away before its repair](bugs/rebuilt-lander-fills-before-repair.md)
 - [A redo brought back arguments that a revision had corrected](bugs/redo-undoes-revision.md)
+- [A redo let a failed task of a repeat be accepted](bugs/redo-revives-failed-repeat.md)
 - [A redo of a plan that had not begun ran at once](bugs/redo-drops-start.md)
 - [A redo read a replaced result of an earlier redo](bugs/redo-reads-replaced-redo.md)
 - [A redo was refused once the plan's named home was retired](bugs/redo-refused-for-retired-home.md)
@@ -551,6 +560,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A repaired lander saved nothing for 48 hours](bugs/repaired-lander-saves-nothing.md)
 - [A repaired node was blamed for its old results](bugs/repaired-node-blamed-for-withdrawn-results.md)
 - [A repeat that was made again forgot who had cancelled it](bugs/remade-repeat-forgets-who-ordered.md)
+- [A repeat that was made again lost its editions](bugs/remade-repeat-hides-its-edition.md)
 - [A repeat that was made again twice was accepted twice](bugs/twice-remade-repeat-accepted-twice.md)
 - [A repeated `put -` bound the name to no bytes](bugs/repeated-put-of-stdin-stores-nothing.md)
 - [A repeated put stayed unsaved for long after a stall](bugs/standby-waits-without-a-limit.md)
@@ -559,6 +569,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A replaced file in `/etc` cost every run, though none opened it](bugs/etc-file-stops-long-tasks.md)
 - [A replaced result looked final, and a replaced task looked ready for a retry](bugs/replaced-task-looks-final.md)
 - [A restart beside a cut transfer deleted all released data](bugs/restart-beside-cut-transfer-deletes-all.md)
+- [A restart forgets who needs a late input](bugs/restart-forgets-late-input.md)
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let `retire` hit a node whose letter had just come](bugs/restart-lets-retire-hit-live-node.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
@@ -573,6 +584,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restored checkpoint confirmed its own run](bugs/restored-checkpoint-confirms-itself.md)
 - [A restored folder made a second plan of one file](bugs/restored-folder-two-plans.md)
 - [A restored store with one file that could not be opened did not start](bugs/restored-store-with-denied-file-stops.md)
+- [A result that a check has contradicted has no mark, if no node can be blamed (open)](bugs/contradicted-but-unmarked.md)
 - [A resumed download kept damaged bytes](bugs/resumed-download-keeps-rot.md)
 - [A resumed pack blocked the next contact](bugs/resumed-pack-blocks-next-contact.md)
 - [A retry for one id of a file revived the other](bugs/retry-of-one-rival-revives-the-other.md)
@@ -713,6 +725,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A team's plan waits for two rovers that left hours apart](bugs/team-waits-for-rovers-that-left.md)
 - [A token that had made 16 hops did not leave for a second run](bugs/travelled-token-gets-no-second-run.md)
 - [A token went to a destroyed node again and again](bugs/token-goes-to-destroyed-node.md)
+- [A TOML plan with long lists killed the node that read it](bugs/long-lists-in-plan-fill-memory.md)
 - [A visiting rover got right, older results flagged](bugs/visitor-gets-older-results-flagged.md)
 - [A vouch for a version that was taken back outranks `init --installed`](bugs/abandoned-vouch-outranks-init.md)
 - [A vouch for an earlier version made a node ignore `init --installed`](bugs/earlier-vouch-blocks-init-installed.md)
@@ -751,6 +764,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [An input did not cross a full lander](bugs/input-does-not-cross-full-lander.md)
 - [An input lost the date in its name, which was taken for a revision's tag](bugs/dated-name-loses-its-date.md)
 - [An input that came late waited behind absent ones](bugs/late-input-waits-behind-absent-ones.md)
+- [An input that only a correction had never followed a redo](bugs/corrections-own-input-misses-redo.md)
 - [An input that was turned away stayed away](bugs/turned-away-input-is-not-offered-again.md)
 - [An interrupted `get` left its draft for good](bugs/interrupted-get-leaves-draft.md)
 - [An interrupted upgrade could not back out](bugs/interrupted-upgrade-no-way-back.md)
@@ -785,7 +799,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [built-on-unaccepted-flag-served](bugs/built-on-unaccepted-flag-served.md)
 - [built-on-withdrawn-twin-served](bugs/built-on-withdrawn-twin-served.md)
 - [Bulk that was compared still held up tokens](bugs/compared-bulk-blocks-tokens.md)
-- [Bursts of loss stop long letters](bugs/bursts-stop-long-letters.md)
+- [Bursts of loss stopped long letters](bugs/bursts-stop-long-letters.md)
 - [Callers that repeated large requests without waiting ran a node out of memory](bugs/callers-that-give-up-crash-node.md)
 - [cancel-hits-old-plan-of-same-name](bugs/cancel-hits-old-plan-of-same-name.md)
 - [cancel-hits-replaced-standing-plan](bugs/cancel-hits-replaced-standing-plan.md)
@@ -815,6 +829,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Data waited for a link that had ended](bugs/data-waits-for-a-link-that-has-ended.md)
 - [data-never-crosses-a-lander](bugs/data-never-crosses-a-lander.md)
 - [Datagrams go to only one of a name's addresses](bugs/datagrams-use-only-lowest-address.md)
+- [Datasets with long labels filled a node's memory](bugs/attributes-fill-memory.md)
 - [deep-scratch-never-removed](bugs/deep-scratch-never-removed.md)
 - [Deleting on the word of a node that has lost its disk (K13)](bugs/k13-deleting-on-a-lost-copy.md)
 - [Delivered results kept a teammate's data from being saved](bugs/delivered-results-stop-saving.md)
@@ -825,6 +840,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Download saved an empty result's marker](bugs/console-downloads-empty-marker.md)
 - [earlier-signed-file-wins](bugs/earlier-signed-file-wins.md)
 - [earlier-standing-order-wins](bugs/earlier-standing-order-wins.md)
+- [Early repeats took all the room for plans](bugs/early-repeats-take-all-room.md)
 - [Earth counted third copies as missing](bugs/earth-counts-third-copies-as-missing.md)
 - [Earth kept the tokens of a plan that it got before any news of Mars](bugs/earth-keeps-first-plans-tokens.md)
 - [edited-fleet-file-taken-for-cut](bugs/edited-fleet-file-taken-for-cut.md)
@@ -921,7 +937,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [manual-trap-fails-in-sh](bugs/manual-trap-fails-in-sh.md)
 - [Many kinds stopped the checks](bugs/many-kinds-stop-spot-checks.md)
 - [Many listings at once filled the memory](bugs/many-listings-fill-memory.md)
-- [Many new plans hold up known tokens (open)](bugs/new-plans-block-known-tokens.md)
+- [Many new plans held up known tokens](bugs/new-plans-block-known-tokens.md)
 - [memory-limit-ends-with-main-thread](bugs/memory-limit-ends-with-main-thread.md)
 - [mismatch-unflagged-after-30-sols, and wrong-wall-drops-fingerprints](bugs/mismatch-unflagged-after-30-sols.md)
 - [named-path-opens-private-files](bugs/named-path-opens-private-files.md)
@@ -953,6 +969,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One bad bit stopped a node for good](bugs/one-bad-bit-stops-node.md)
 - [One bad inode stopped a node for good](bugs/bad-inode-stops-node.md)
 - [One bit in the schema erased every dataset](bugs/schema-bit-erases-all-data.md)
+- [One failed `stat` had a node set its own spare store aside](bugs/failed-stat-sets-spare-store-aside.md)
 - [One failed read at a start cut the log, and lost a confirmed cancel](bugs/one-read-error-cuts-log.md)
 - [One failed write dropped all vouches](bugs/failed-write-drops-vouches.md)
 - [One faulty checker gets a steady kind said to vary](bugs/one-checker-names-a-steady-kind.md)
@@ -990,6 +1007,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [pipe-traffic-taken-for-full-disk](bugs/pipe-traffic-taken-for-full-disk.md)
 - [plan-over-released-raw-taken-then-flagged](bugs/plan-over-released-raw-taken-then-flagged.md)
 - [plan-takes-drained-raw-name](bugs/plan-takes-drained-raw-name.md)
+- [Plans that came one after the other held up known tokens](bugs/plans-in-a-row-block-tokens.md)
 - [program-swapped-mid-run](bugs/program-swapped-mid-run.md)
 - [Programs that cope with a full heap failed](bugs/caught-heap-error-fails-task.md)
 - [put-counted-twice-on-small-file-system](bugs/put-counted-twice-on-small-file-system.md)
@@ -1106,6 +1124,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Tasks of a version that no node runs waited for good](bugs/barred-earlier-version-waits-for-good.md)
 - [Tasks that no peer could take hid those that one could](bugs/stuck-tasks-block-handoffs.md)
 - [Tasks that were accepted on time were counted as late](bugs/on-time-tasks-counted-late.md)
+- [Tasks with 16 outputs stalled their nodes for seconds](bugs/many-outputs-stall-node.md)
 - [Ten million ready tasks killed a rover at every start](bugs/ready-tasks-fill-memory.md)
 - [Tens of thousands of standbys froze a rover](bugs/repeated-put-of-many-packs-freezes-rover.md)
 - [Tests of cost failed by chance](bugs/cost-tests-fail-by-chance.md)
@@ -1115,7 +1134,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The comparison of ordinary programs failed now and then](bugs/flaky-comparison-with-rev.md)
 - [The console let an edition pass for a full and sound result](bugs/edition-passes-for-full-result.md)
 - [The console misread a deadline, showed another plan's bytes, and passed over flagged raw data](bugs/console-misreads-and-misattributes.md)
-- [The console misreports some states (open)](bugs/console-misreports.md)
+- [The console misreported some states](bugs/console-misreports.md)
 - [The console promised a result that had been deleted](bugs/console-promises-deleted-result.md)
 - [The console's orders on a revised plan did something other than they said](bugs/console-orders-miss-revision.md)
 - [The console's test matched rows of the wrong table](bugs/flaky-console-row.md)
@@ -1149,6 +1168,8 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The redo of a task that read a short seal's list never ran](bugs/redo-of-short-list-never-ends.md)
 - [The report called a destroyed home's finished tasks late, and blamed full links (W8, K25)](bugs/w8-destroyed-home-in-report.md)
 - [The report gave wrong figures for amended, empty and namesake plans (W11)](bugs/w11-report-figures.md)
+- [The revision of a cancelled repeat read the table that had been redone](bugs/revision-of-cancelled-repeat-misses-redo.md)
+- [The revision of a repeat fell back past a sound redo](bugs/revised-repeat-skips-earlier-redo.md)
 - [The scrub chased new data and never came round](bugs/scrub-chases-new-data.md)
 - [The scrub of a node that restarted often never reached its later packs](bugs/scrub-never-reaches-later-packs.md)
 - [The second copy of a lander's data stayed on a rover](bugs/lander-data-never-leaves-rover.md)
@@ -1227,6 +1248,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Without namespaces, a program that ignores a refused semaphore has its short output accepted](bugs/refused-semaphore-cuts-both-runs.md)
 - [Without namespaces, a run gives no result if it ends a helper that asked for a semaphore](bugs/ended-helper-that-probed-gives-no-result.md)
 - [Without namespaces, a task can renice its node](bugs/task-renices-its-node.md)
+- [Without the sandbox, `rmdir ../out` broke every later run of the slot](bugs/removed-folder-breaks-slot.md)
 - [Witnesses accepted a rival of a plan whose file they lacked](bugs/unread-rival-accepted-too.md)
 - [Witnesses accepted an old round while they lacked the file of the new](bugs/unread-remade-repeat-accepted-twice.md)
 - [writer-killed-output-accepted](bugs/writer-killed-output-accepted.md)

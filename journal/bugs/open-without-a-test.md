@@ -7,20 +7,14 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **An endlessly disturbed task** ends after 30 starts, and `why` does not name the signal. No fix was tried.
 - **The outlook says "will miss" while a bundle unpacks**, as after a first start. A node's word that it lacks a program does not say that this will pass. The tasks then run, and the message names that cause too. A test needs a way to hold up the unpacking.
 - **[`data/work` can change after SIGKILL](folder-changes-after-stop.md)** of a busy node, until its warden has killed the task.
-- **`why` says only "waits for a slot"** of work that a rover holds back in a long cut.
 - **A stuck rover's first burst of wrong results** went unseen on real nodes until the next plan. A lone lander's stuck bit gives only a warning. [The checks' page](../decisions/checks.md#limits) has both.
 - **A task can still [fail beside its unsaved result](known-task-fails-beside-sound-result.md)** if it was claimed, and then its version or its last host goes. That is by reading.
 - **A lander's stowed backlog goes to archives by id,** and not by priority. That is by reading.
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
-  [rot in the index of names](rot-in-the-books-index.md) and [a dead node that is missed late](waking-rover-revives-dead-node.md). No fix was tried.
-- **Only read, or seen on older code:** [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md),
-  [a mismatch behind a gather](known-mismatch-not-flagged.md), [wrong clocks and repeats](reset-clock-runs-future-repeats.md), [a twin's bytes in the console](logs-hide-failed-twin.md)
-  and [Unicode forms](get-force-merges-names-by-case.md). No fix was tried.
-- **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md),
-  [a pattern that names a folder](slash-word-opens-all-files.md) and
-  [two false alarms about stores](moved-node-abstains-for-good.md). Each page has its smaller remainders too.
-  [unmarked results of doubted inputs, and slow clocks](../decisions/doubts.md), [a pattern that names a folder](slash-word-opens-all-files.md)
-  and [the console](console-misreports.md). Each page has its smaller remainders too.
+- **Only read:** [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md). No fix was tried.
+- **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md) and [a pattern that names a folder](slash-word-opens-all-files.md). Each fix's page has its smaller remainders too.
+- **At the limits:** a seal that skips every second task of ten million aborted a rover of 1 GB. Four gathers of 200,000 inputs had not started after four minutes, while their rover fetched drained inputs again, which may never end.
+  Four unfinished sols of CSV rows fill the limit for plans. By reading, a full keeper that lacks over 5,000 plans of 0.7.0 could delete a released input of one, since those were never announced as holds.
 
 These are costs and gaps in the checks:
 

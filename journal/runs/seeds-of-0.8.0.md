@@ -104,6 +104,20 @@ These came from other runs.
 | 2345060055, which a test pins | A steady kind varies | No, a shift showed it | [Fixed](../bugs/one-checker-names-a-steady-kind.md) |
 | 3045130016, 3045130017 and 2040000056 | Wrong bytes are accepted | No, all fail there | [Known, and open](../bugs/sole-host-with-a-stuck-bit.md#three-more-seeds) |
 
+## Seeds before the fixes at the limits
+
+A release build of f31157e7 played 100 seeds each from 1000160000, 2045160000, 2345160000, 2535160000, 3002160000 and 3045160000. The third range was cut off at 20 minutes. Six failed.
+
+| Seed | What the check says | State |
+| --- | --- | --- |
+| 2045160089 and 2345160031 | A result is checked again and again | Traced, and fixed with staged tests |
+| 3045160040 | Wrong bytes are accepted | [Known, and open](../bugs/sole-host-with-a-stuck-bit.md) |
+| 2345160088 | The same | Only rover-4 may run those tasks, and its bit is stuck. So it looks like the same, but was not traced |
+| 3045160099 | Released data is on a rover | Not traced. It looks like [the known bug](../bugs/seeds-that-still-fail.md#rescued-data-stays-beside-a-full-relay) |
+| 3002160099 | Two nodes lack a plan's term after a calm | Not traced, and it has no test. It passes on 9e747a2a, which may be only a shift |
+
+Of 60 seeds [with ballast](../decisions/ballast-in-the-swarm.md) from 2008000000, three failed, and their causes are fixed. Thirty from 2008000100 pass on 9e747a2a.
+
 ## The seeds that gave a verdict
 
 `some_seed_has_a_node_found_faulty` began to fail when the market changed. Two of its three seeds give a verdict on 5a9f84ea, and none on 31fa8eb3. **Seen** on the latter:
