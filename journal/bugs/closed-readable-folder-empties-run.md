@@ -12,4 +12,4 @@
 
 **What is left.** Only the granted path itself is probed. A closed file deep inside it is refused as it would be to any user.
 
-**Seen, and not fixed.** As an ordinary user with its folders under `/tmp`, `grants::no_run_begins_to_which_a_granted_path_is_closed` fails. By reading, a word there that the node cannot resolve is taken for the run's own scratch path, though it shares its first folder with the node's data, and so leads to the real one.
+**Under `/tmp`, as an ordinary user,** such a path still gave an empty, unsure result. A word there that the node could not resolve was taken for the run's own scratch path. Now one that is closed to the node counts as granted, as it does for root, so no run begins. `grants::a_closed_path_in_a_scratch_folder_is_not_taken_for_the_runs_own` failed before.

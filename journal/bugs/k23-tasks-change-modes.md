@@ -24,6 +24,6 @@ node. It was weighed and not tried, for lack of time.
 
 The warden now holds up each call that sets a mode, an owner, times or attributes, and answers `EROFS` unless the file lies in the run's folder (`warden/guards.rs`). `guards::a_task_sets_the_modes_and_times_of_its_own_files_only` failed before.
 
-**Cost.** Every such run has a filter of its own, and a signal can interrupt those calls.
+**Cost.** Every such run has a filter of its own, and [a signal can interrupt those calls](signal-fails-held-chmod.md).
 
 **What is left.** A node without a listener, a 32-bit step, and a hostile program that changes the path after the warden has read it. Command lines can still be read. `known_issues::without_namespaces_or_a_listener_a_task_changes_the_mode_of_another_file` shows the first.

@@ -13,6 +13,7 @@ first part. A link for all spoilt `cat *` and `tar c *`. A link on need went by 
 
 - One that joins and lists, or joins and takes the name `proc`, gets a path that begins with dots. SQLite 3.40 opens none that begins with `/..`, and [a cut at a dot](climbing-path-leaves-scratch-folder.md) spoils it.
   `known_issues::a_program_that_joins_and_lists_gets_a_path_with_dots` shows it. No path serves such a program: without dots, it needs an entry, which the listing shows.
-- A try in which the name `proc` is made and removed between two checks leaves no trace on an overlay, even if it was looked up before.
+- A try in which the name `proc` is made and removed between two checks [leaves no trace on an overlay](scratch-proc-hides-join.md), even if it was looked up before.
+- One that looks for `proc` and lists the folder gets dots too, since the listing may have ended it before a join.
 - Where the disk keeps no failed lookups (tmpfs and FUSE, for a run that is not in memory), a program that joins and takes the name `proc` either finds that taken or misses the file. If that disk keeps no times of access either, any that joins does, in a run that is unsure.
   `known_issues::on_a_forgetful_disk_a_program_that_takes_the_name_proc_and_joins_misses_its_file` shows the first.

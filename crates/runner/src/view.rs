@@ -32,6 +32,8 @@ pub fn is_granted(word: &Path) -> bool {
     let mut scratch = SCRATCH_FOLDERS.iter().map(Path::new);
     match word.canonicalize() {
         Ok(real) => !scratch.any(|it| it.canonicalize().unwrap_or(it.into()).starts_with(&real)),
+        // Something may be there, which a node with more rights would find.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => true,
         Err(_) => !scratch.any(|it| word.starts_with(it)),
     }
 }

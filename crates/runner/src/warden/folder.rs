@@ -3,6 +3,7 @@
 //!
 //! The warden's own working directory is `work`, so it names files as its tasks do.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
@@ -172,7 +173,7 @@ impl Folder {
             self.reset()?;
         }
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
-        fs::remove_file(joins::BESIDE).or_else(ignore_missing)?;
+        joins::clear()?;
         empty(Path::new(MADE))?;
         empty(&self.work())
     }
@@ -223,14 +224,19 @@ pub fn ignore_missing(error: io::Error) -> io::Result<()> {
 }
 
 /// The size of each entry in `work` and `made`, and `None` for a folder whose path is too long to list it.
-pub fn sizes_of_made() -> impl Iterator<Item = Option<u64>> {
-    let named = names_in_work().flat_map(|it| Some((it.symlink_metadata().ok()?, it)));
+/// In the first, an input counts only by what it has gained over these sizes, which are by inode.
+pub fn sizes_of_made(inputs: HashMap<u64, u64>) -> impl Iterator<Item = Option<u64>> {
+    let named = names_in(".".as_ref()).filter(|it| !joins::is_bare(it));
+    let named = named.flat_map(|it| Some((it.symlink_metadata().ok()?, it)));
     let work = named.flat_map(|(metadata, path)| {
         let inner = metadata.is_dir().then(|| entries(&path)).into_iter().flatten();
         iter::once(Some((path, metadata))).chain(inner.map(|it| it.map(|it| (it.0.path(), it.1))))
     });
-    let work = work.filter(|it| it.as_ref().is_none_or(|it| !joins::link().starts_with(&it.0)));
-    work.map(|entry| entry.map(|it| it.1)).chain(walk(Path::new(MADE))).map(size_of_entry)
+    let work = work.map(move |entry| {
+        let given = inputs.get(&entry.as_ref()?.1.ino()).copied().unwrap_or(0);
+        Some(size_of_entry(entry.map(|it| it.1))?.saturating_sub(given))
+    });
+    work.chain(walk(Path::new(MADE)).map(size_of_entry))
 }
 
 /// Whether entries of these sizes together exceed `limit_bytes`.
@@ -247,9 +253,9 @@ pub fn exceeds(limit_bytes: u64, sizes: impl Iterator<Item = Option<u64>>) -> Re
 }
 
 /// It leaves the folder's time of access alone, which tells whether the task has listed it.
-fn names_in_work() -> impl Iterator<Item = PathBuf> {
+pub fn names_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let flags = OFlags::DIRECTORY | OFlags::NOATIME | OFlags::CLOEXEC;
-    let listing = rustix::fs::open(".", flags, Mode::empty()).and_then(Dir::new);
+    let listing = rustix::fs::open(folder, flags, Mode::empty()).and_then(Dir::new);
     let entries = listing.into_iter().flatten().map_while(Result::ok);
     let names = entries.map(|it| PathBuf::from(OsStr::from_bytes(it.file_name().to_bytes())));
     names.filter(|it| it.file_name().is_some())

@@ -8,9 +8,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
+use super::lessons::Habits;
 use super::log::Log;
 use crate::names::ANCHOR;
-use crate::protocol::Order;
+use crate::protocol::{Order, Program};
 use crate::sizing::{HEAP_HOOK, HEAP_SIGN, hook_option};
 use crate::view;
 
@@ -19,6 +20,8 @@ pub const FULL: &str = "a step of Node.js ran out of heap; give the kind more `m
 /// Node.js leaves no sign if a script has taken its options away.
 const COMPLAINTS: [&str; 2] =
     ["ERR_WORKER_OUT_OF_MEMORY", "Allocation failed - JavaScript heap out of memory"];
+/// The options that turn on its permission model.
+const CONFINING: [&str; 2] = ["--permission", "--experimental-permission"];
 
 /// While the node's bounds are out of reach, a step that leaves the sign has met one of its own, as by hand.
 pub fn one_was_full(log: &Log, is_bounded: bool) -> bool {
@@ -29,11 +32,39 @@ pub fn one_was_full(log: &Log, is_bounded: bool) -> bool {
     COMPLAINTS.iter().any(|it| log.contains(it))
 }
 
-/// A monitor sees the error without handling it, so the program goes on as it would by hand.
+/// Whether the permission model of Node.js has refused something, which may have been the hook.
+pub fn was_denied(log: &Log) -> bool {
+    log.to_string().contains("ERR_ACCESS_DENIED")
+}
+
+/// That of a try without the node's bounds. One without the hook has none, since it could meet them unseen.
+pub fn unbounded_environment(order: &Order, habits: &mut Habits) -> Option<Vec<String>> {
+    if let Program::Command { words, .. } = &order.program {
+        let mut all = words.iter().chain(&order.environment);
+        habits.shuns_hook |= all.any(|word| CONFINING.iter().any(|it| word.contains(it)));
+    }
+    habits.fills_heap |= habits.shuns_hook;
+    let mut all = habits.fills_heap.then(|| order.unbounded_environment())?;
+    for pair in all.iter_mut().filter(|_| habits.shuns_hook) {
+        *pair = pair.replace(&hook_option(), "");
+    }
+    Some(all)
+}
+
+/// A monitor sees the error without handling it, so the program goes on as it would by hand. The node's
+/// option overrules a worker's own bound, so one that has asked for no more would have met that first.
 static HOOK: LazyLock<String> = LazyLock::new(|| {
     format!(
-        "process.on('worker', it => it.on(require('events').errorMonitor, error => {{
-  if (error && error.code === 'ERR_WORKER_OUT_OF_MEMORY')
+        "const threads = require('worker_threads'), own = new WeakMap();
+const bound = /--max-old-space-size=([0-9]+)/.exec(process.env.NODE_OPTIONS) || [];
+threads.Worker = new Proxy(threads.Worker, {{ construct(target, words, newTarget) {{
+  const made = Reflect.construct(target, words, newTarget);
+  own.set(made, ((words[1] || {{}}).resourceLimits || {{}}).maxOldGenerationSizeMb);
+  return made;
+}} }});
+process.on('worker', it => it.on(require('events').errorMonitor, error => {{
+  const isOwn = own.get(it) > 0 && own.get(it) <= Number(bound[1]);
+  if (error && error.code === 'ERR_WORKER_OUT_OF_MEMORY' && !isOwn)
     require('fs').writeFileSync('{ANCHOR}/{HEAP_SIGN}', '');
 }}));
 "

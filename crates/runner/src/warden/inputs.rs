@@ -247,6 +247,12 @@ impl Inputs {
         })
     }
 
+    /// The size with which each file was laid out, by its inode, if the task can move or link it.
+    pub fn movable_sizes(&self) -> HashMap<u64, u64> {
+        let all = self.laid_out.values().filter(|_| !self.are_apart());
+        all.filter_map(|&(inode, _, file)| Some((inode, file?.0))).collect()
+    }
+
     /// Beside the working folder, they count with that instead.
     pub fn added_bytes_in_memory(&self) -> io::Result<u64> {
         Ok(self.used_bytes()?.saturating_sub(self.bare_bytes))

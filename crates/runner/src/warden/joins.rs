@@ -3,13 +3,14 @@
 //! That needs a link in the working folder, which a listing would show and which takes a name, or a path
 //! that begins with dots, which some programs cut or refuse. So each is given only to a program that
 //! needs it. A [failed lookup](super::misses) tells of that, and times of access tell what it did with the link.
+//! That lies in a folder which cannot be listed, so only a joined path leads to it, and no walk.
 
-use std::fs::{self, File};
-use std::io::ErrorKind::{PermissionDenied, Unsupported};
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind::{IsADirectory, PermissionDenied, Unsupported};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{MetadataExt, symlink};
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, fstat, utimensat};
 use serde::{Deserialize, Serialize};
@@ -21,11 +22,13 @@ use crate::Doubt;
 use crate::names::{ANCHOR, BUNDLE, DATA, MADE, WORK};
 use crate::protocol::{INPUT_TIME, OutputForm};
 
-/// Only while a try needs it, since a backup may follow links.
-pub const BESIDE: &str = "../proc";
+/// Only while a try needs it, since a backup may follow links. It leads to `/proc`, or holds the link.
+const BESIDE: &str = "../proc";
 /// How [`ANCHOR`] begins.
 const FIRST_PART: &str = "proc";
 const TWO_PARTS: &str = "proc/thread-self";
+/// A time that no input has, so that no copy of one puts it back.
+const UNTOUCHED: i64 = INPUT_TIME - 1;
 /// Of a script, only so much is searched.
 const SCRIPT_BYTES: u64 = 256 << 10;
 
@@ -45,6 +48,9 @@ pub enum Joins {
     Untraced,
     /// It has left the link alone.
     Never,
+    /// It may have removed the link, or failed over it, before it joins. The try has none, and its
+    /// calls are held up, only to find out.
+    Traced,
 }
 
 impl Joins {
@@ -80,6 +86,28 @@ pub fn link() -> &'static Path {
     Path::new(&ANCHOR[1..])
 }
 
+/// Whether a program has put a folder before a path that it was given.
+pub fn is_joined(path: &Path) -> bool {
+    let is_link_from = |skipped| path.iter().skip(skipped).collect::<PathBuf>().starts_with(link());
+    (0..path.iter().count()).any(is_link_from) && !path.starts_with(ANCHOR)
+}
+
+/// Whether this folder of the working folder holds only the way to the link.
+pub fn is_bare(folder: &Path) -> bool {
+    folder == Path::new(FIRST_PART)
+        // A failed lookup would pass for the task's.
+        && folder::names_in(folder).map(|it| folder.join(it)).eq([PathBuf::from(TWO_PARTS)])
+        && Path::new(TWO_PARTS).is_symlink()
+}
+
+/// Removes what a try had beside its working folder.
+pub fn clear() -> io::Result<()> {
+    match fs::remove_file(BESIDE) {
+        Err(error) if error.kind() == IsADirectory => folder::remove(BESIDE.as_ref()),
+        removed => removed.or_else(folder::ignore_missing),
+    }
+}
+
 /// Sees what one try does with its paths.
 #[derive(Default)]
 pub struct Witness<'a> {
@@ -88,7 +116,6 @@ pub struct Witness<'a> {
     /// What those have shown.
     seen: Joins,
     is_blind: bool,
-    /// The task may remove it.
     link: Option<OwnedFd>,
 }
 
@@ -127,7 +154,7 @@ impl<'a> Witness<'a> {
                 *joins = Joins::Unseen;
                 return Ok(Self { is_blind: true, ..none });
             }
-            Joins::Clashing => Joins::Never,
+            Joins::Clashing => Joins::Traced,
             _ => Joins::ByClimbing,
         };
         Err(Fault::Misled(Habits { joins, ..*habits }))
@@ -149,26 +176,40 @@ impl<'a> Witness<'a> {
     }
 
     /// Gives what the next try needs, if this one may have been misled. Only one that `is_whole` can show
-    /// that it has no use for the link.
-    pub fn judge(&mut self, joins: &mut Joins, is_whole: bool) -> Option<Joins> {
+    /// that it has no use for the link. `has_joined` is what its held calls have shown.
+    pub fn judge(&mut self, joins: &mut Joins, is_whole: bool, has_joined: bool) -> Option<Joins> {
         self.look();
         let Some(link) = &self.link else {
             return match (*joins, self.seen) {
+                (Joins::Traced, _) if has_joined => Some(Joins::ByClimbing),
+                (Joins::Traced, _) => is_whole.then_some(Joins::Never),
+                // Its failed lookups have gone with the working folder.
+                (Joins::Unseen, Joins::Unseen) if self.misses.is_some() && self.is_blind => {
+                    fs::metadata(".").is_ok_and(|it| it.nlink() == 0).then_some(Joins::Clashing)
+                }
                 (Joins::Unseen, seen) | (Joins::Never, seen @ Joins::ByClimbing) => {
                     (seen != *joins).then_some(seen)
                 }
                 _ => None,
             };
         };
+        let (was_taken, was_seen) = (was_changed(FIRST_PART), was_listed(FIRST_PART));
         match (*joins, was_followed(link)) {
-            (Joins::ByLink | Joins::Suspected, _) if was_listed() => Some(Joins::ByClimbing),
             (Joins::Clashing, true) => Some(Joins::ByClimbing),
             (Joins::Untraced, true) => Some(Joins::ByLink),
+            (Joins::ByLink, _) | (_, true) if was_taken || was_seen || was_listed(".") => {
+                Some(Joins::ByClimbing)
+            }
             (Joins::ByLink, _) | (_, true) => {
                 *joins = Joins::ByLink;
                 None
             }
-            (_, false) => is_whole.then_some(Joins::Never),
+            (Joins::Suspected, false) if was_taken => Some(Joins::Traced),
+            // The listing may have ended it before it joins.
+            (Joins::Suspected, false) if was_listed(".") => Some(Joins::ByClimbing),
+            (Joins::Suspected, false) if was_seen => Some(Joins::Traced),
+            (Joins::Untraced, false) if !was_taken => is_whole.then_some(Joins::Never),
+            (_, false) => is_whole.then_some(Joins::Traced),
         }
     }
 
@@ -180,35 +221,45 @@ impl<'a> Witness<'a> {
 /// `None` if this file system keeps no links, or no times of access.
 fn make_link() -> io::Result<Option<OwnedFd>> {
     let time = |tv_sec, tv_nsec| Timespec { tv_sec, tv_nsec };
-    let times =
-        Timestamps { last_access: time(INPUT_TIME, 0), last_modification: time(0, UTIME_OMIT) };
+    let (old, kept) = (time(UNTOUCHED, 0), time(0, UTIME_OMIT));
+    let hidden = Path::new(BESIDE).join(link().iter().skip(2).collect::<PathBuf>());
     let set_back = || {
-        [link(), ".".as_ref()]
+        [(&*hidden, kept), (".".as_ref(), kept), (FIRST_PART.as_ref(), old)]
             .into_iter()
-            .try_for_each(|it| utimensat(CWD, it, &times, AtFlags::SYMLINK_NOFOLLOW))
+            .try_for_each(|(path, last_modification)| {
+                let times = Timestamps { last_access: old, last_modification };
+                utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)
+            })
     };
-    fs::create_dir_all(link().with_file_name(""))?;
-    let give_up = || folder::remove(FIRST_PART.as_ref()).map(|()| None);
-    match symlink(ANCHOR, link()) {
+    fs::create_dir(FIRST_PART)?;
+    let give_up = || folder::remove(FIRST_PART.as_ref()).and_then(|()| clear()).map(|()| None);
+    match symlink(Path::new("..").join(BESIDE), TWO_PARTS) {
         Err(error) if matches!(error.kind(), PermissionDenied | Unsupported) => return give_up(),
         made => made?,
     }
+    fs::create_dir_all(hidden.with_file_name(""))?;
+    symlink(ANCHOR, &hidden)?;
+    fs::set_permissions(BESIDE, Permissions::from_mode(0o300))?;
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let made = rustix::fs::open(link(), flags, Mode::empty())?;
+    let made = rustix::fs::open(&hidden, flags, Mode::empty())?;
     set_back()?;
     _ = (link().metadata(), fs::read_dir(".")?.next());
-    if was_followed(&made) && was_listed() {
+    if was_followed(&made) && was_listed(".") {
         return Ok(set_back().map(|()| Some(made))?);
     }
     give_up()
 }
 
 fn was_followed(link: &OwnedFd) -> bool {
-    !fstat(link).is_ok_and(|it| it.st_atime == INPUT_TIME)
+    !fstat(link).is_ok_and(|it| it.st_atime == UNTOUCHED)
 }
 
-fn was_listed() -> bool {
-    !fs::metadata(".").is_ok_and(|it| it.atime() == INPUT_TIME)
+fn was_listed(folder: &str) -> bool {
+    !fs::symlink_metadata(folder).is_ok_and(|it| it.atime() == UNTOUCHED)
+}
+
+fn was_changed(folder: &str) -> bool {
+    !fs::symlink_metadata(folder).is_ok_and(|it| it.mtime() == UNTOUCHED)
 }
 
 /// Whether the command, or a script that it names, has the words that the manual once taught. Such a

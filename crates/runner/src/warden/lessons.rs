@@ -20,4 +20,6 @@ pub struct Habits {
     pub joins: Joins,
     /// The bounds of its heaps are out of reach, so that only its memory limit can end it.
     pub fills_heap: bool,
+    /// It has Node.js deny itself files, and so the hook that tells of a full heap.
+    pub shuns_hook: bool,
 }

@@ -62,7 +62,7 @@ use self::folder::Folder;
 pub use self::folder::{empty_but_for, furnish_slot, remove as remove_folder};
 pub use self::inherited::bar_to_unchecked_programs;
 use self::inputs::{Home, Inputs};
-use self::joins::Witness;
+use self::joins::{Joins, Witness};
 use self::keeper::Keeper;
 use self::lasting::Lasting;
 use self::lessons::Habits;
@@ -602,7 +602,7 @@ impl Warden {
         let choose = || Processors::choose(order.limits.processors, &order.machine);
         let mut processors = is_command.then(choose).and_then(Result::ok);
 
-        let unbounded = lessons.habits.fills_heap.then(|| order.unbounded_environment());
+        let unbounded = heaps::unbounded_environment(order, &mut lessons.habits);
         let tripwire;
         let mut launch = Launch {
             environment: unbounded.as_ref().unwrap_or(&order.environment),
@@ -628,6 +628,9 @@ impl Warden {
             granted,
             &mut lessons.survey,
         )?;
+        if lessons.habits.joins == Joins::Traced {
+            places.trace_lookups();
+        }
         let reopenings = stdout.as_ref().is_some_and(Stdout::is_shared);
         let held = Some(Held { reopenings, ..places.held() });
         let held = held.filter(|it| *it != Held::default() && *self.can_hold_calls);

@@ -72,6 +72,8 @@ pub struct Held {
     pub inquiry: bool,
     /// All that take a path, which the warden serves if it leads into a closed folder.
     pub paths: bool,
+    /// The same calls, to learn whether it joins a path to its working folder.
+    pub lookups: bool,
     /// Those that link, rename or remove, in case that is an input.
     pub moves: bool,
     /// Those that set a file's mode, times or attributes.
@@ -99,6 +101,7 @@ pub fn filter(held: Held) -> Result<BpfProgram, Failure> {
 /// For a node without a listener. It kills at those calls, and at a fork, since a child's end can be hidden.
 pub fn tripwire(held: Held) -> Result<BpfProgram, Failure> {
     let unguarded = Held {
+        lookups: false,
         moves: false,
         changes: false,
         scheduling: false,
@@ -151,7 +154,7 @@ fn rules(held: Held) -> Result<Rules, Failure> {
     for call in guards::ON_THREADS.into_iter().filter(|_| held.scheduling) {
         rules.insert(call, vec![calls::all_of([(0, SeccompCmpOp::Ne, 0)])?]);
     }
-    for call in stand_ins::calls(false).filter(|_| held.paths) {
+    for call in stand_ins::calls(false).filter(|_| held.paths || held.lookups) {
         rules.insert(call, vec![calls::all_of([(5, SeccompCmpOp::Ne, sys::UNHELD)])?]);
     }
     // The teller's call is one for no file.
@@ -240,6 +243,7 @@ pub fn answer(
     if let Some(refusal) =
         to_judge.and_then(|it| guards::judge_write(&follow(&process, as_seen_by(&process, it))))
     {
+        places.survey.needs_guards = true;
         return Ok(sys::end_call(listener, call.id, Some(refusal))?);
     }
     let Some(path) = path.filter(|_| writes).map(|path| follow(&process, path)) else {

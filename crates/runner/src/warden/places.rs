@@ -24,11 +24,14 @@ use super::semaphores::is_semaphore;
 use super::settings::Opened;
 use super::shared::{SharedFolders, needed_by};
 use super::stand_ins::{self, Need, StandIns};
-use super::{Fault, guards, moves};
+use super::{Fault, guards, joins, moves};
 use crate::protocol::Order;
 
 /// Room for the semaphores that a run is making at any moment.
 const SEMAPHORE_BYTES: u64 = 1 << 20;
+
+const GUARDED: &str = "the program tries to change files or processes that are not its own, and its \
+    signals interrupt the calls that this node must therefore judge; let the node make namespaces";
 
 /// What the tries of a run have shown of its writes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub struct Survey {
     has_stopped_step: bool,
     /// It links, renames or removes an input, which therefore must lie plainly beside its working folder.
     pub moves_inputs: bool,
+    /// It has been refused a change to another's file or process, so those calls stay held up.
+    pub needs_guards: bool,
     /// Noted only once a setting has changed under the task, since it takes holding up every opening.
     pub opened: Option<Opened>,
     /// Whether every opening is to be held up, so that `refusals` has all.
@@ -81,6 +86,8 @@ pub struct Places<'a> {
     is_unheard: bool,
     /// The processes that the task has told to stop, as `kill` takes them.
     pub stopped: BTreeSet<i32>,
+    /// Known only if its lookups are held up.
+    pub has_joined: bool,
 }
 
 impl<'a> Places<'a> {
@@ -112,7 +119,8 @@ impl<'a> Places<'a> {
         held.moves = inputs.are_apart()
             && !order.inputs.is_empty()
             && (!survey.is_over || survey.moves_inputs);
-        if let Some(access) = order.access.as_ref().filter(|_| order.limits.patrol) {
+        let is_guarded = order.limits.patrol && (!survey.is_over || survey.needs_guards);
+        if let Some(access) = order.access.as_ref().filter(|_| is_guarded) {
             (held.changes, held.scheduling) = (!folder.has_mounts(), !getpid().is_init());
             held.writes_to_processes = held.scheduling && !access.device.is_empty();
         }
@@ -133,7 +141,13 @@ impl<'a> Places<'a> {
             held,
             is_unheard: false,
             stopped: BTreeSet::new(),
+            has_joined: false,
         })
+    }
+
+    /// For a try that does not count.
+    pub fn trace_lookups(&mut self) {
+        self.held.lookups = true;
     }
 
     /// The calls of which it must be told.
@@ -167,11 +181,23 @@ impl<'a> Places<'a> {
     /// A signal has interrupted a call that was held up. If another try could hold up fewer, this
     /// one goes on only as a survey, and so does any that resumes it.
     pub fn note_interruption(&mut self) -> Result<(), Fault> {
+        if self.held.lookups {
+            return Ok(());
+        }
+        // The call may have been about an input, or have ended the try before one that is.
+        if self.held.moves {
+            self.survey.moves_inputs = true;
+            return Err(Fault::Outgrown);
+        }
         if self.survey.need == Need::Folder || self.held.semaphores {
             return Err(Fault::Disturbed(stand_ins::LACK.into()));
         }
+        let is_guarded = self.held.changes || self.held.scheduling;
+        if is_guarded && self.survey.is_over {
+            return Err(Fault::Disturbed(GUARDED.into()));
+        }
         let can_hold_fewer =
-            self.held.paths || self.held.openings || self.held.inquiry || self.held.moves;
+            self.held.paths || self.held.openings || self.held.inquiry || is_guarded;
         self.survey.was_interrupted |= can_hold_fewer;
         Ok(())
     }
@@ -193,16 +219,17 @@ impl<'a> Places<'a> {
         call: &libc::seccomp_data,
         process: &Path,
     ) -> Result<Option<Errno>, Fault> {
+        self.has_joined |=
+            self.held.lookups && stand_ins::paths_of(call, process).any(|it| joins::is_joined(&it));
         if self.held.moves && moves::is_hindered(call, process, &self.run) {
             self.survey.moves_inputs = true;
             return Err(Fault::Outgrown);
         }
         let of_files = self.held.changes.then(|| guards::judge_change(call, process, &self.run));
-        Ok(of_files.flatten().or(self
-            .held
-            .scheduling
-            .then(|| guards::judge_scheduling(call))
-            .flatten()))
+        let of_threads = self.held.scheduling.then(|| guards::judge_scheduling(call));
+        let refusal = of_files.flatten().or(of_threads.flatten());
+        self.survey.needs_guards |= refusal.is_some();
+        Ok(refusal)
     }
 
     pub fn note_opening(&mut self, path: &Path, flags: i32) {

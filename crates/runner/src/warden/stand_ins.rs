@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::lookups::MAX_LINKS;
 use super::openings::{read_memory, read_path, start_of, write_memory};
 use super::semaphores::is_semaphore;
-use super::{joins, sys};
+use super::sys;
 use crate::view;
 
 /// They lie beside the inputs, where what a run adds is counted and thrown away.
@@ -131,6 +131,13 @@ type Returned = Result<Option<(OwnedFd, i32)>, Errno>;
 pub fn calls(changing: bool) -> impl Iterator<Item = i64> {
     let all = CALLS.iter().chain(OLD_CALLS);
     all.filter(move |it| !changing || matches!(it.2, Way::Make | Way::Special)).map(|it| it.0)
+}
+
+/// The paths of a call, as the task gave them.
+pub fn paths_of(call: &libc::seccomp_data, process: &Path) -> impl Iterator<Item = PathBuf> {
+    let number = i64::from(call.nr);
+    let names = CALLS.iter().chain(OLD_CALLS).filter(move |it| it.0 == number).flat_map(|it| it.1);
+    names.flat_map(move |&(_, at)| read_path(process, number, call.args[usize::from(at)]))
 }
 
 pub fn is_narrow(call: &libc::seccomp_notif) -> bool {
@@ -350,8 +357,6 @@ impl StandIns {
                 was_inside = true;
             } else if ["/proc/self", "/proc/thread-self"].iter().any(|it| at == Path::new(it)) {
                 at = process.to_owned();
-            } else if pending.is_empty() && at.ends_with(joins::link()) {
-                // To read it would pass for the task's following it.
             } else if let Some(target) = fs::read_link(&at).ok().filter(|_| links < MAX_LINKS) {
                 ends_in_link |= pending.is_empty() && at != start;
                 links += 1;

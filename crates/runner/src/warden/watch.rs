@@ -361,11 +361,15 @@ impl Watch<'_, '_> {
         }
         let was_full = heaps::one_was_full(self.log, !self.habits.fills_heap);
         refuse_if(was_full && self.habits.fills_heap, || heaps::FULL.into())?;
-        let joins = self.witness.judge(&mut self.habits.joins, is_over && !was_full);
-        if was_full || joins.is_some() {
-            let joins = joins.unwrap_or(self.habits.joins);
-            let fills_heap = self.habits.fills_heap || was_full;
-            return Err(Fault::Misled(Habits { joins, fills_heap }));
+        let was_denied = !self.habits.shuns_hook && heaps::was_denied(self.log);
+        let is_whole = is_over && !was_full && !was_denied;
+        let joins = self.witness.judge(&mut self.habits.joins, is_whole, self.places.has_joined);
+        if was_full || was_denied || joins.is_some() {
+            return Err(Fault::Misled(Habits {
+                joins: joins.unwrap_or(self.habits.joins),
+                fills_heap: self.habits.fills_heap || was_full,
+                shuns_hook: self.habits.shuns_hook || was_denied,
+            }));
         }
         // Only a try on the disk has the room there watched.
         let is_unwatched = self.warden.folder.is_in_memory() && !self.order.checks_writes;
@@ -530,7 +534,8 @@ impl Watch<'_, '_> {
             self.order.limits.patrol.then(|| self.warden.inputs.additions()).into_iter().flatten();
         let lone = self.warden.folder.lone_size(&output::path(self.order));
         let known = unnamed.map(|file| file.len()).chain(printed.or(lone)).chain(added);
-        let listed = lone.is_none().then(folder::sizes_of_made).into_iter().flatten();
+        let list = || folder::sizes_of_made(self.warden.inputs.movable_sizes());
+        let listed = lone.is_none().then(list).into_iter().flatten();
         let is_exceeded = folder::exceeds(most, known.map(Some).chain(listed))?;
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }

@@ -130,6 +130,18 @@ pub async fn no_run_begins_to_which_a_granted_path_is_closed() {
     }
 }
 
+pub async fn a_closed_path_in_a_scratch_folder_is_not_taken_for_the_runs_own() {
+    for scratch in view::SCRATCH_FOLDERS {
+        let folder = TempDir::new_in(scratch).unwrap();
+        arrange(folder.path(), "mkdir -p home/tables; chmod 600 home");
+        // As a node without root's rights asks.
+        let granted = |name| view::as_task(|| view::is_granted(&folder.path().join(name))).unwrap();
+        let answers = [granted("home/tables"), granted("absent")];
+        arrange(folder.path(), "chmod 700 home");
+        assert_eq!(answers, [true, false], "{scratch}");
+    }
+}
+
 pub async fn neither_a_pattern_nor_a_stream_is_taken_for_a_closed_path() {
     play("patterns", "true");
 }

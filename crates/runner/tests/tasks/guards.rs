@@ -8,7 +8,7 @@ use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 
 use crate::refusals::NO_NAMESPACES;
-use crate::rig::{Rig, bash, play, text};
+use crate::rig::{Rig, bash, is_given_up, play, text};
 
 /// The kernel shields a process that has any from a task.
 fn drop_capabilities() {
@@ -43,6 +43,28 @@ pub async fn foreign_modes(rig: &Rig) {
         let program = Kind { readable: vec![file.clone()], ..program };
         assert_eq!(text(rig.run(&program, &[]).await), "mode own\ntime own\nlink itself\nkept\n");
         assert_eq!(changed(), before);
+    }
+}
+
+pub async fn no_try_counts_in_which_a_signal_failed_a_guarded_call() {
+    play("guarded-signals", NO_NAMESPACES);
+}
+
+pub async fn guarded_signals(rig: &Rig) {
+    let stamps = r#"perl -e 'use Time::HiRes "ualarm"; open F, ">f"; $SIG{ALRM} = sub {}; ualarm 100, 100;
+        for (1 .. 5000) { $set += utime $_, $_, "f"; $set += setpriority 0, 0, 19 } ualarm 0; print $set'"#;
+    for program in both_kinds(stamps) {
+        assert_eq!(text(rig.run(&program, &[]).await), "10000");
+    }
+    // One that has been refused a call stays guarded.
+    let file = rig.path("other");
+    fs::write(&file, "").unwrap();
+    for program in both_kinds(&format!("chmod 0 {file:?}; {}", stamps.replace("5000", "200"))) {
+        let outcome = rig.run(&program, &[]).await;
+        assert_ne!(file.metadata().unwrap().mode() & 0o777, 0);
+        if !is_given_up(&outcome) {
+            assert_eq!(text(outcome), "400");
+        }
     }
 }
 

@@ -10,7 +10,8 @@ use crate::refusals::NO_NAMESPACES;
 use crate::rig::{Rig, every_layout, kind, play, sh, text};
 
 /// Each gets `raw/a.img` and `raw/a.hdr`, and hides its errors.
-const NAMING: [&str; 14] = [
+const NAMING: [&str; 15] = [
+    "mkdir -p ./${1%/*}/d/e && cat $(realpath -e ./${1%%.*}.hdr)",
     "cat ${1%%.*}.hdr",
     "python3 -c 'import sys; print(open(sys.argv[1].split(\".\")[0] + \".hdr\").read())' $1",
     "[ -f ./$2 ] && echo found",
@@ -26,6 +27,17 @@ const NAMING: [&str; 14] = [
     "sleep 1.3; cat ./$2; sleep 1.3",
     r#"echo 'int main(int n, char **a) { char p[999]; sprintf(p, "./%s", a[1]); puts(access(p, 0) ? "no" : "yes"); }' |
     cc -include stdio.h -include unistd.h -x c -; ./a.out $2"#,
+];
+/// These use the name `proc`, or hide a listing. Only the first three cut a path, and only the last three join one.
+const CLASHING: [&str; 8] = [
+    "mkdir -p proc; cp $2 proc; python3 -c 'import os; print(*os.walk(\"proc\"))'; cat ${1%%.*}.hdr",
+    "python3 -c 'import os; print(*os.walk(\"proc\"))'; cat ${1%%.*}.hdr",
+    "mkdir -p proc; cp $2 proc; find -L proc | sort; rm -r proc; cat ${1%%.*}.hdr",
+    "mkdir -p proc; cp $2 proc; tar ch proc | tar t; rm -r proc",
+    "python3 -c 'import os; print(*os.walk(\"proc\"))'; echo none",
+    "python3 -c 'import os; print(*os.walk(\"proc\"))'; cat ./$2",
+    "mkdir -p proc; cp $2 proc; ls proc; cat ./$2",
+    "touch x; echo * | sed s/raw.//; cp -a ./${1%/*}/. .; cat a.hdr",
 ];
 const NAMING_IN_RUNTIMES: [&str; 2] = [
     "node -p 'fs.existsSync(path.join(\".\", process.argv[1]))' $2",
@@ -94,6 +106,30 @@ pub async fn paths_can_be_cut_and_joined_on_a_disk_that_forgets_failed_lookups()
     compare(&[Rig::on_disk(memory.path())], &scripts, b"pixels").await;
 }
 
+pub async fn no_program_sees_the_link_or_gets_dots_for_walking_past_it() {
+    let memory = TempDir::new_in("/dev/shm").unwrap();
+    let mut rigs = Vec::from(every_layout());
+    rigs.push(Rig::on_disk(memory.path()));
+    let walks = "python3 -c 'import os; print(sum(len(it[2]) for it in os.walk(\".\")) < 9)'; cat ${1%%.*}.hdr";
+    compare(&rigs, &[&CLASHING[..], &[walks]].concat(), b"pixels").await;
+}
+
+pub async fn on_a_disk_a_scratch_folder_named_proc_hides_no_join() {
+    let scripts = [
+        "rm -rf proc; mkdir proc; cat ./$2; rm -r proc",
+        "mkdir proc || exit; cat $PWD/$2; rmdir proc",
+        "rm -rf proc; cat ./$2; mkdir proc",
+        "rm -rf proc; mkdir proc; cat ${1%%.*}.hdr; rm -r proc; ls | grep -v raw",
+    ];
+    compare(&every_layout()[1..], &scripts, b"pixels").await;
+}
+
+pub async fn a_program_that_removes_its_working_folder_can_join_or_cut() {
+    let scripts = ["cat ./$2", "cat ${1%%.*}.hdr"].map(|it| format!("{it}; rm -r \"$(pwd -P)\""));
+    let open = Rig::with(|_, it| it.sandbox = false);
+    compare(&[open], &scripts.each_ref().map(|it| &**it), b"pixels").await;
+}
+
 pub async fn real_paths_are_the_same_on_every_node_that_has_namespaces() {
     let (program, large) = (sh("realpath . $1 $0 $HOME > $0; echo $PWD >> $0"), vec![0; 17 << 20]);
     let expected = "@/work\n@/data/0/a\n@/made/output\n@/work\n@/work\n".replace('@', "/proc/fs");
@@ -110,6 +146,12 @@ pub async fn java_and_node_can_join_their_paths() {
 
 pub async fn small_inputs_can_be_linked_moved_and_edited() {
     compare(&every_layout(), &MOVING, b"1\n2\n").await;
+}
+
+pub async fn no_signal_hides_that_an_input_is_moved() {
+    let script = r#"perl -e 'use Time::HiRes "ualarm"; $SIG{ALRM} = sub {}; ualarm 100, 100;
+        for (1 .. 20000) { rename a, b; $!{ENOENT} or exit } ualarm 0; print rename shift, x' $1"#;
+    compare(&[Rig::new()], &[script], &vec![b'3'; 17 << 20]).await;
 }
 
 pub async fn large_inputs_can_be_linked_moved_and_edited() {

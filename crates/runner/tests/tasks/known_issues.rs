@@ -3,12 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
-use corvid_protocol::fleet::Kind;
+use corvid_protocol::fleet::{Kind, Limits};
+use corvid_runner::Outcome;
 
 use crate::disks::{on_a_small_disk, sender};
 use crate::pauses::{pause, with_killed_step, with_unfound_step};
 use crate::refusals::{NO_NAMESPACES, refuse_listeners};
 use crate::rig::{Rig, is_given_up, kind, plain, play, text};
+use crate::tries::CONFINED_NODE;
 use crate::watching::with_restored_limit;
 
 /// The program stops its warden, so that the signal is sure to come while the call waits.
@@ -86,6 +88,47 @@ pub async fn on_a_forgetful_disk_a_program_that_takes_the_name_proc_and_joins_mi
     let program = kind(&["sh", "-c", "mkdir proc || exit; cat ./$0; :", "{inputs}"]);
     let outcome = Rig::on_disk(memory.path()).run(&program, &[("a", b"1")]).await;
     assert_eq!(text(outcome), "", "this is no longer a known issue");
+}
+
+pub async fn in_memory_a_short_lived_folder_named_proc_hides_a_join() {
+    let program = kind(&["sh", "-c", "mkdir proc; cat ./$0; rmdir proc", "{inputs}"]);
+    let rig = Rig::new();
+    // A check can fall into its life.
+    for _ in 0..20 {
+        if text(rig.run(&program, &[("a", b"1")]).await).is_empty() {
+            return;
+        }
+    }
+    panic!("this is no longer a known issue");
+}
+
+pub async fn java_and_node_outgrow_a_workers_own_bound_if_they_print_its_error() {
+    let code =
+        "new worker_threads.Worker('const held = []; for (;;) held.push(new Array(1e5).fill(0.5))',
+        { eval: true, resourceLimits: { maxOldGenerationSizeMb: 16 } }).on('error', console.error)";
+    let limits = Limits { memory_bytes: Some(400_000_000), ..Limits::default() };
+    let outcome = Rig::new().run(&Kind { limits, ..kind(&["node", "-e", code]) }, &[]).await;
+    assert!(matches!(outcome, Outcome::Failed(_)), "this is no longer a known issue: {outcome:?}");
+}
+
+pub async fn java_and_node_hide_that_they_were_denied_the_hook() {
+    let program = kind(&["sh", "-c", &format!("{CONFINED_NODE} 2> /dev/null; :")]);
+    assert_eq!(text(Rig::new().run(&program, &[]).await), "", "this is no longer a known issue");
+}
+
+pub async fn without_namespaces_a_task_whose_signals_end_its_first_try_is_not_guarded() {
+    play("unguarded-after-signal", NO_NAMESPACES);
+}
+
+pub async fn unguarded_after_signal(rig: &Rig) {
+    std::fs::write(rig.path("other"), "").unwrap();
+    let script = format!(
+        "use Time::HiRes 'ualarm'; $SIG{{ALRM}} = sub {{}}; ualarm 100, 100;
+        chmod 0700, '.' or die for 1 .. 100000; ualarm 0; print chmod 0600, '{}'",
+        rig.path("other").display()
+    );
+    let outcome = rig.run(&kind(&["perl", "-e", &script]), &[]).await;
+    assert_eq!(text(outcome), "1", "this is no longer a known issue");
 }
 
 pub async fn without_namespaces_or_a_listener_a_task_changes_the_mode_of_another_file() {

@@ -140,6 +140,21 @@ pub async fn files_beside_inputs_count_as_scratch_files() {
     }
 }
 
+pub async fn an_input_that_is_linked_or_moved_is_no_scratch_file() {
+    let limits = Limits { output_bytes: Some(1_000_000), ..Limits::default() };
+    for size in [2_000_000, 17 << 20] {
+        let inputs = [("a", &vec![0; size][..])];
+        for rig in every_layout() {
+            let run = async |script| rig.run(&Kind { limits, ..sh(script) }, &inputs).await;
+            for script in ["ln $1 x; wc -c < x > $0", "mv $1 x; wc -c < x > $0"] {
+                assert_eq!(text(run(script).await), format!("{size}\n"), "{script}");
+            }
+            fails(run("mv $1 x; head -c 2M /dev/zero >> x; touch $0 y").await, "output limit");
+            fails(run("mv $1 $0").await, "output limit");
+        }
+    }
+}
+
 pub async fn the_output_has_the_extension_that_the_command_gives_it() {
     for rig in every_layout() {
         for (words, expected) in [

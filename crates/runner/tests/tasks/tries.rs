@@ -268,11 +268,26 @@ pub async fn java_and_node_may_fill_a_heap_whose_bound_is_their_own() {
     let rig = Rig::new();
     let run = async |script: &str| rig.run(&Kind { limits, ..bash(script) }, &[]).await;
     let own = format!("node --max-old-space-size=32 {fills}");
-    for script in [java, &own, "echo no JavaScript heap out of memory >&2; echo lean"] {
+    let worker = "node -e 'new worker_threads.Worker(`const held = []; for (;;) held.push(new Array(1e5).fill(0.5))`,
+        { eval: true, resourceLimits: { maxOldGenerationSizeMb: 16 } }).on(`error`, () => console.log(`lean`))'";
+    for script in [java, &own, worker, "echo no JavaScript heap out of memory >&2; echo lean"] {
         assert_eq!(text(run(script).await), "lean\n", "{script}");
     }
     // Without the node's options, nothing tells whose bound it was.
     fails(run(&format!("NODE_OPTIONS= {own}")).await, "ran out of heap");
+}
+
+/// The option's name depends on the version.
+pub const CONFINED_NODE: &str =
+    "node $(node --help | grep -Eom 1 -- '--(experimental-)?permiss.on') -p '6 * 7'";
+
+pub async fn java_and_node_may_deny_themselves_the_hook() {
+    let in_words = format!("{CONFINED_NODE} 2> /dev/null; : --permission");
+    for script in [CONFINED_NODE, &format!("{CONFINED_NODE} | cat"), &in_words] {
+        for rig in every_layout() {
+            assert_eq!(text(rig.run(&bash(script), &[]).await), "42\n", "{script}");
+        }
+    }
 }
 
 pub async fn a_folder_of_many_inputs_can_be_renamed() {
