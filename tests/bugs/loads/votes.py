@@ -17,7 +17,7 @@ T = ["rover-1", "rover-2", "rover-3"]
 O = ["rover-4"]
 N = L + T + O
 JOB = """#!/bin/sh
-p=${PWD#*/machines/}; n=${p%%/*}; mode=$1; who=$2; shift 2
+p=$(grep /slot- /proc/self/mountinfo; pwd); p=${p#*/machines/}; n=${p%%/*}; mode=$1; who=$2; shift 2
 case $mode in
  det) echo det;; odd) [ $n = $who ] && echo odd || echo det;; all) echo $n;;
  fail) exit 1;; only) [ $n = $who ] || exit 1; echo det;; not) [ $n = $who ] && exit 1; echo det;;
@@ -25,7 +25,7 @@ esac
 cat "$@" /dev/null | cksum
 """
 MULTI = """#!/bin/sh
-p=${PWD#*/machines/}; n=${p%%/*}; o=$1; mode=$2; who=$3; shift 3; v=det; s=$(cat "$@" /dev/null | cksum)
+p=$(grep /slot- /proc/self/mountinfo; pwd); p=${p#*/machines/}; n=${p%%/*}; o=$1; mode=$2; who=$3; shift 3; v=det; s=$(cat "$@" /dev/null | cksum)
 case $mode in odd) [ $n = $who ] && v=odd;; all) v=$n;; fail) exit 1;; only) [ $n = $who ] || exit 1;; esac
 mkdir -p $o; echo $v $s > $o/a; echo det $s > $o/b; [ $mode = not ] && [ $n = $who ] || echo $v $s > $o/c
 """
