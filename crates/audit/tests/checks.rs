@@ -181,6 +181,18 @@ fn a_steady_kind_may_not_be_found_to_vary() {
 }
 
 #[test]
+fn nor_do_faults_on_half_of_like_nodes_excuse_that() {
+    let nodes = "[[node]]\nname = 'rover-{4..6}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1";
+    let after = |spoilt| {
+        let faults = (0..spoilt).map(|it| (0, it, Evidence::WrongResults { lasting: MINUTE }));
+        let story = faults.chain([told(0, 0, Notice::Varies("work".into()))]);
+        let setting = Setting { blocks: "", nodes, task: "name = 't'\ninputs = []" };
+        audit_of(&setting, story).violations.wrong_answer
+    };
+    assert_eq!([2, 3, 4].map(after), [1, 1, 0]);
+}
+
+#[test]
 fn a_node_checks_one_task_only_so_often() {
     let broken = |first: Option<Entry>, count, gap| {
         let check =

@@ -44,10 +44,10 @@ impl BlameCheck {
             others.filter(|&(other, theirs)| other != node && Some(theirs) == own).count()
         };
         // No check tells a kind that varies from a fault of a node that has no like, or from two
-        // faults that are a quarter of like nodes.
+        // faults that are most of like nodes.
         let faults = self.spoilt.len();
         let may_seem_to =
-            self.spoilt.iter().map(likes).any(|it| it == 0 || faults >= 2.max((it + 1) / 4));
+            self.spoilt.iter().map(likes).any(|it| it == 0 || faults > 1.max(it.div_ceil(2)));
         if self.steady.contains(kind.split('@').next().unwrap_or_default()) && !may_seem_to {
             findings.broke(Promise::RightAnswer, |_| {
                 format!("found that {kind} varies, which is steady")
