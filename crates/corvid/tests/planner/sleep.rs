@@ -95,10 +95,10 @@ fn no_pause_counts_against_a_run_that_has_made_a_checkpoint() {
     basin.until("rover", "why dem", |_| folder.read_dir().map_or(0, Iterator::count) == 1);
     let found = basin.working_file("rover", "checkpointforcorvid").unwrap();
     let identity = |path: &std::path::Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let work = identity(found.parent().unwrap());
+    let work = identity(found.parent().unwrap()).unwrap();
     for process in std::fs::read_dir("/proc").unwrap().flatten() {
         let is_shell = std::fs::read(process.path().join("comm")).is_ok_and(|it| it == b"sh\n");
-        if is_shell && identity(&process.path().join("cwd")) == work {
+        if is_shell && identity(&process.path().join("cwd")) == Some(work) {
             let mut stop = Command::new("sh");
             assert!(
                 stop.args(["-c", "kill -STOP $0"])

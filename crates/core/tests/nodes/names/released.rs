@@ -314,11 +314,11 @@ fn finishes_after_a_lost_input(
     retrier: usize,
 ) -> Result<bool, corvid_core::io::Refusal> {
     let mut bench = Bench::new();
-    let mut route = near(0, block("route", 1, &[], false));
-    for i in 1..=inputs {
-        route.inputs.push(format!("map/{i}"));
-        if has_gaps {
-            route.inputs.push(format!("raw/{i}"));
+    let mut route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+    if has_gaps {
+        route.inputs.clear();
+        for i in 1..=inputs {
+            route.inputs.extend([format!("map/{i}"), format!("raw/{i}")]);
             bench.put(0, &format!("raw/{i}"), "frame");
         }
     }

@@ -173,60 +173,66 @@ fn file_named(name: &str, blocks: Vec<BlockDef>) -> PlanDef {
 
 #[test]
 fn so_is_a_copy_that_revisions_took_along_and_what_is_built_on_it() {
-    let mut bench = with_gists();
-    let meshes = |word: &str| {
-        file_named(
-            "geo",
-            vec![BlockDef { args: vec![word.into()], ..block("mesh", 1, &[], false) }],
-        )
-    };
-    let geo = bench.submit(0, &meshes("1"));
-    let routes = bench.submit(0, &file_named("sol", vec![block("route", 1, &["mesh/1"], false)]));
-    regroup(&mut bench, &[&[0, 1, 2, 3, 4]]);
-    regroup(&mut bench, &[]);
-    for word in ["2", "3"] {
-        bench.hosts[0].node.revise(bench.now, geo, meshes(word)).unwrap();
+    for mut bench in [Bench::new(), with_gists()] {
+        let meshes = |word: &str| {
+            file_named(
+                "geo",
+                vec![BlockDef { args: vec![word.into()], ..block("mesh", 1, &[], false) }],
+            )
+        };
+        let geo = bench.submit(0, &meshes("1"));
+        let routes =
+            bench.submit(0, &file_named("sol", vec![block("route", 1, &["mesh/1"], false)]));
+        regroup(&mut bench, &[&[0, 1, 2, 3, 4]]);
+        regroup(&mut bench, &[]);
+        for word in ["2", "3"] {
+            bench.hosts[0].node.revise(bench.now, geo, meshes(word)).unwrap();
+        }
+        let copy = bench.hosts[0].node.inspect(0).latest("route/1").unwrap();
+        bench.submit(0, &file_named("drives", vec![block("drive", 1, &[&copy], false)]));
+        assert_held_back(bench, routes, None, 3);
     }
-    let copy = bench.hosts[0].node.inspect(0).latest("route/1").unwrap();
-    bench.submit(0, &file_named("drives", vec![block("drive", 1, &[&copy], false)]));
-    assert_held_back(bench, routes, None, 3);
 }
 
 #[test]
 fn so_is_an_edition() {
-    let mut bench = with_gists();
-    bench.put(0, "raw/1", "frame");
-    bench.submit(0, &file_named("tiles", vec![block("tile", 2, &["raw/{i}"], false)]));
-    let keys = [BlockKey::Editions(Editions { at: vec![20 * MINUTE], least_percent: 0 })].into();
-    let map = BlockDef { gather: true, keys, ..block("map", 1, &["tile/{1..2}"], false) };
-    let maps = bench.submit(0, &file_named("maps", vec![map]));
-    (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
-    assert_held_back(bench, maps, None, 1);
+    for mut bench in [Bench::new(), with_gists()] {
+        bench.put(0, "raw/1", "frame");
+        bench.submit(0, &file_named("tiles", vec![block("tile", 2, &["raw/{i}"], false)]));
+        let keys =
+            [BlockKey::Editions(Editions { at: vec![20 * MINUTE], least_percent: 0 })].into();
+        let map = BlockDef { gather: true, keys, ..block("map", 1, &["tile/{1..2}"], false) };
+        let maps = bench.submit(0, &file_named("maps", vec![map]));
+        (0..4).for_each(|_| regroup(&mut bench, &[&[0, 1, 2, 3, 4]]));
+        assert_held_back(bench, maps, None, 1);
+    }
 }
 
 #[test]
 fn so_is_the_result_of_a_rival_that_was_made_before_the_unread_plan_began() {
-    let mut bench = rollout_on(with_gists());
-    bench.submit(0, &file_of("", &[]));
-    regroup(&mut bench, &[&[0, 2, 4]]);
-    let made = Stamp::at(bench.now);
-    bench.wait(MINUTE);
-    let later = bench.submit(1, &file_of("2", &[]));
-    assert_held_back(bench, later, made, 1);
+    for mut bench in [Bench::new(), with_gists()].map(rollout_on) {
+        bench.submit(0, &file_of("", &[]));
+        regroup(&mut bench, &[&[0, 2, 4]]);
+        let made = Stamp::at(bench.now);
+        bench.wait(MINUTE);
+        let later = bench.submit(1, &file_of("2", &[]));
+        assert_held_back(bench, later, made, 1);
+    }
 }
 
 #[test]
 fn so_is_an_older_result_with_the_same_name_and_bytes() {
-    let mut bench = with_gists();
-    let mesh = || block("mesh", 1, &[], false);
-    bench.submit(0, &file_named("other", vec![block("other", 1, &[], false)]));
-    bench.submit(0, &file_named("old", vec![mesh()]));
-    bench.link_among(0..5);
-    assert!(bench.run_until(|it| it.accepted.len() == 2));
-    let made = Stamp::at(bench.now);
-    bench.wait(MINUTE);
-    let later = bench.submit(5, &file_named("new", vec![mesh()]));
-    bench.link_all();
-    assert!(bench.run_until(|it| it.accepted.len() == 3));
-    assert_held_back(bench, later, made, 1);
+    for mut bench in [Bench::new(), with_gists()] {
+        let mesh = || block("mesh", 1, &[], false);
+        bench.submit(0, &file_named("other", vec![block("other", 1, &[], false)]));
+        bench.submit(0, &file_named("old", vec![mesh()]));
+        bench.link_among(0..5);
+        assert!(bench.run_until(|it| it.accepted.len() == 2));
+        let made = Stamp::at(bench.now);
+        bench.wait(MINUTE);
+        let later = bench.submit(5, &file_named("new", vec![mesh()]));
+        bench.link_all();
+        assert!(bench.run_until(|it| it.accepted.len() == 3));
+        assert_held_back(bench, later, made, 1);
+    }
 }

@@ -57,7 +57,7 @@ impl Maps {
     fn run(&mut self, sol: u32) {
         let frame = self.single(&format!("frame/{sol}"));
         self.story.bench.submit(0, &frame);
-        pass(&mut self.story.bench, 25 * u64::from(sol) + 1);
+        pass(&mut self.story.bench, (25 * u64::from(sol)).max(1));
         assert!(self.story.bench.accepted.contains_key(&self.map(sol)));
     }
 
@@ -277,9 +277,10 @@ fn as_of_an_earlier_release() -> Maps {
 
 #[test]
 fn revising_again_ends_the_mark_of_a_correction_that_names_a_redo() {
-    let mut maps = as_of_an_earlier_release();
-    maps.revise("map/2/1", maps.file("fix/table", "special"));
-    maps.is(2, "fix/table", false);
+    for mut maps in [as_of_an_earlier_release(), naming_a_redo()] {
+        maps.revise("map/2/1", maps.file("fix/table", "special"));
+        maps.is(2, "fix/table", false);
+    }
 }
 
 #[test]
