@@ -46,3 +46,24 @@ A later reading, up to b61a4341, found one more. The reader wrote the last row's
 | Three tests of teams and slow scouts are gone, and a team's known issue is expected to fail again | All came with changes since 5a9f84ea that were undone. The three lie in those changes' patches, and the known issue is as it was |
 | The script revised-repeat-misses-redo | It waits for the revision by name, since `wait --latest` refuses an outdated result. Its reads and verdict are unchanged |
 | `some_seed_has_a_node_found_faulty` | It has [other seeds](seeds-of-0.8.0.md#the-seeds-that-gave-a-verdict), and still needs a verdict in one of three |
+
+## A third reading, of the changes since b518101f
+
+A model that wrote none of them read them, up to bd769da1. Its own changes below have had no second reader. Every restored check passes, so none had hidden a bug.
+
+| change | finding |
+| --- | --- |
+| Four tests of results that are held back for an unread plan | **Weaker, and restored.** They had moved to plans with gists, though small plans have none. They now play both |
+| `a_retried_task_finishes_though_the_last_of_many_inputs…` | **It had lost its range of inputs,** which was written out. That is restored |
+| The tests of missed redos | **Each map had got an hour more** to be accepted, which only sol 0 needs. One test had left out the correction that names a revised redo. Both are restored |
+| `no_pause_counts_against_a_run…` | **It no longer failed if it found no working folder.** It does again |
+| The script begun-correction-misses-redo | The new wait is sound, but **any refusal or note counted as right,** and the remedy was only printed. It now needs the redo's bytes, at once or after the refusal that names the redo and the revision that it advises. It fails on 5a9f84ea |
+| `some_seed_has_a_node_found_faulty` | Still one verdict in three seeds, and it passes. They were picked for giving one, so it shows that the swarm can reach a verdict, and not how often |
+| `slight_inputs_reach_a_rover…` | **Its bound rose from 40 inputs to 200, and stays so.** The fix lets them share the room for results. It now asks for four times as many, and also requires the two days |
+| `nor_do_they_if_a_plan_begins_late` | A known issue that now passes, **but its late task need only have run, and not be saved.** The old line was never reached. The results exceed the landers' room, so this stays |
+| The seed 2535150054 | Its test is gone, and three staged ones cover [its cause](../bugs/task-given-up-beside-saved-result.md). By that page the seed still fails the swarm's check of progress, which no test shows |
+| A task that lacks one node's word | It fails after the `silence`, and not at its deadline. A new test needs it accepted if the word comes |
+| Seven scripts and three tests of the runner that told a node or a mount by its path | They look at the mounts. A task on a real node showed that both new conditions hold |
+| The property test of sync | Half its cases now have short lists, so it plays half as many at the real limits |
+| The swarm's seeds with ballast | They end with other checks in place of the double loss. No seed that a test named before is among them |
+| Known issues that now pass, and docs/promises.md | The same steps, and the same or tighter bounds. One limit is narrower |
