@@ -49,7 +49,7 @@ A later reading, up to b61a4341, found one more. The reader wrote the last row's
 
 ## A third reading, of the changes since b518101f
 
-A model that wrote none of them read them, up to bd769da1. Its own changes below have had no second reader. Every restored check passes, so none had hidden a bug.
+A model that wrote none of them read them, up to 4b51b030. Its own changes below have had no second reader. Every restored check passes, so none had hidden a bug.
 
 | change | finding |
 | --- | --- |
@@ -63,7 +63,7 @@ A model that wrote none of them read them, up to bd769da1. Its own changes below
 | `nor_do_they_if_a_plan_begins_late` | A known issue that now passes, **but its late task need only have run, and not be saved.** The old line was never reached. The results exceed the landers' room, so this stays |
 | The seed 2535150054 | Its test is gone, and three staged ones cover [its cause](../bugs/task-given-up-beside-saved-result.md). By that page the seed still fails the swarm's check of progress, which no test shows |
 | A task that lacks one node's word | It fails after the `silence`, and not at its deadline. A new test needs it accepted if the word comes |
-| Seven scripts and three tests of the runner that told a node or a mount by its path | They look at the mounts. A task on a real node showed that both new conditions hold |
+| Eight scripts, a kit, a load and three tests of the runner that told a node or a mount by its path | They look at the mounts. A task on a real node showed that the mounts do name it, and tell memory from disk |
 | The property test of sync | Half its cases now have short lists, so it plays half as many at the real limits |
 | The swarm's seeds with ballast | They end with other checks in place of the double loss. No seed that a test named before is among them |
 | Known issues that now pass, and docs/promises.md | The same steps, and the same or tighter bounds. One limit is narrower |
