@@ -60,6 +60,9 @@ impl Node {
                 Record::Stops(stops) => self.work_mut().load_stops(stops),
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
+                Record::WaitingPlan(plan, bytes) => {
+                    self.plans.weights.waiting.insert(plan, (bytes as usize, self.cx.now));
+                }
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(old) => waits = self.storage_mut().waits_since(old),
                 Record::Waited(then, earlier) => waits = (then, earlier),
