@@ -133,7 +133,11 @@ pub async fn choose(
     let stopping = matches!(order, Order::Cancel | Order::Retry).then(|| order.clone());
     let chosen = api.study(true, take, move |(replaced, mut plan, definition, runs), _| {
         let mut tasks = select(&definition, &selection)?;
-        check_runs(runs, plan.cuts_by(&tasks))?;
+        check_runs(
+            runs,
+            plan.cuts_by(&tasks),
+            "give the order for fewer, or for their neighbours too",
+        )?;
         if !withdraws {
             // They would pass the order on to successors that the planner could have named.
             tasks = tasks.iter().flat_map(|it| replaced.gaps(it)).collect();
@@ -154,11 +158,11 @@ pub async fn choose(
     chosen.await?.answer
 }
 
-fn check_runs(runs: usize, added: usize) -> Result<()> {
+pub fn check_runs(runs: usize, added: usize, advice: &str) -> Result<()> {
     if added > FEW_RUNS && runs + added > MOST_RUNS {
         return Err(invalid(format!(
             "these tasks lie among others, and would cut the open plans into over {MOST_RUNS} runs of \
-             alike tasks; give the order for fewer, or for their neighbours too"
+             alike tasks; {advice}"
         )));
     }
     Ok(())

@@ -67,6 +67,9 @@ async fn take_file(
     let drafted = api.study(false, |_| Ok(()), move |(), _| kin.revise(&file)).await?.answer;
     let plan::Revised { plan, kept, to_run, dropped, followers, mut warnings } =
         drafted.map_err(invalid)?;
+    if let Some(revision) = plan.as_ref().and_then(|it| it.def().revision()) {
+        api.check_runs_after(revision.replaces.clone()).await?;
+    }
     let mut revision = None;
     if let Some((plan, author)) = plan.zip(author) {
         warnings.append(&mut revision.insert(api.submit(plan, author).await?.0).warnings);
@@ -154,6 +157,23 @@ pub async fn latest(State(api): State<Api>, Query(query): Query<NameQuery>) -> A
 }
 
 impl Api {
+    /// A revision cancels what it replaces, so it has the limit of an order.
+    async fn check_runs_after(&self, replaces: Vec<(PlanId, Vec<[u32; 2]>)>) -> Result<()> {
+        let take = move |node: &Inspector| {
+            let states =
+                replaces.into_iter().filter_map(|(id, runs)| Some((node.plan_state(id)?, runs)));
+            Ok((Vec::from_iter(states), node.task_runs()))
+        };
+        let checked = self.study(true, take, |(states, runs), _| {
+            let cuts = states.into_iter().map(|(state, runs)| {
+                state.cuts_by(&Vec::from_iter(runs.into_iter().map(|[from, to]| from..to)))
+            });
+            let advice = "change fewer, or their neighbours too";
+            orders::check_runs(runs, cuts.sum(), advice)
+        });
+        checked.await?.answer
+    }
+
     /// The node goes on between the turns of the search. The file is given back.
     async fn kin_to_revise(&self, plan: String, file: Plan) -> Result<(Kin, Plan)> {
         // A table goes through all its names when it is first outlined.
