@@ -184,10 +184,12 @@ impl Node {
     }
 
     fn check_memory(&self, plan: &Plan) -> Result<(), Refusal> {
-        let Some(limit) = self.plans.limit_passed_by(plan.memory_bytes()) else { return Ok(()) };
+        let Some(limit) = self.plans.limit_passed_by_new(plan.memory_bytes()) else {
+            return Ok(());
+        };
         Err(Refusal::Invalid(format!(
             "with the other large plans it would take over {} MiB of every node's memory; submit a \
-             file that uses `each`, or wait until one of those has finished",
+             file that uses `each`, or wait until those have ended and are two sols old",
             limit >> 20
         )))
     }

@@ -154,6 +154,34 @@ async fn release_held(api: &Api) -> bool {
     !held.is_empty()
 }
 
+/// The names of the entries' tasks, and the entries that await a plan. It wakes a few plans at a time.
+async fn look_up(
+    api: &Api,
+    entries: &[Entry],
+    stale: bool,
+) -> Result<(BTreeMap<TaskId, String>, BTreeMap<Entry, PlanId>)> {
+    let mut rest = Vec::from_iter(BTreeSet::from_iter(entries.iter().map(|it| it.1.plan)));
+    let (mut names, mut held) = (BTreeMap::new(), BTreeMap::new());
+    while !rest.is_empty() {
+        let judged = if stale { Vec::new() } else { entries.to_vec() };
+        let turn = api.inspect(move |node| {
+            let ids = node.take_turn_of(&mut rest).into_iter();
+            let plans =
+                BTreeMap::from_iter(ids.filter_map(|id| Some((id, node.plan(id)?.clone()))));
+            let judged = judged.into_iter().filter(|it| plans.contains_key(&it.1.plan));
+            let held = Vec::from_iter(judged.filter_map(|it| Some((it, awaited_plan(node, &it)?))));
+            (plans, held, rest)
+        });
+        let (plans, more, left) = turn.await?;
+        // They are spelt out here, to spare the node's thread.
+        let named = |&(_, task, _): &Entry| Some((task, plans.get(&task.plan)?.name(task.index)));
+        names.extend(entries.iter().filter_map(named));
+        held.extend(more);
+        rest = left;
+    }
+    Ok((names, held))
+}
+
 fn entry(notice: &Notice) -> Option<Entry> {
     match *notice {
         Notice::Final { task, hash } => Some((FeedKind::Final, task, hash)),
@@ -196,21 +224,14 @@ pub async fn feed(
         entries.clear();
     }
     let cursor = api.feed.cursor(from + entries.len() as u64);
-    let mut plans: Vec<_> = entries.iter().map(|(_, task, _)| task.plan).collect();
-    plans.sort_unstable();
-    plans.dedup();
+    let (names, held) = look_up(&api, &entries, query.stale).await?;
     let results: Vec<_> = entries.iter().map(|&(_, task, hash)| (task, hash)).collect();
-    let judged = if query.stale { Vec::new() } else { entries.clone() };
-    // Only plans and marks are fetched on the node's thread. The names are spelt out on this one.
-    let known = api.inspect(move |node| {
-        let plans = plans.into_iter().filter_map(|id| Some((id, node.plan(id)?.clone())));
+    let marks = api.inspect(move |node| {
         let flagged = results.iter().map(|it| it.0).filter(|&task| node.is_flagged(task));
         let withdrawn = results.iter().copied().filter(|it| node.is_result_withdrawn(it.0, it.1));
-        let marks = (BTreeSet::from_iter(flagged), BTreeSet::from_iter(withdrawn));
-        let held = judged.into_iter().filter_map(|it| Some((it, awaited_plan(node, &it)?)));
-        (BTreeMap::from_iter(plans), marks, node.taint().clone(), BTreeMap::from_iter(held))
+        (BTreeSet::from_iter(flagged), BTreeSet::from_iter(withdrawn), node.taint().clone())
     });
-    let (plans, (flagged, withdrawn), taint, held) = known.await?;
+    let (flagged, withdrawn, taint) = marks.await?;
     entries.retain(|entry| !held.contains_key(entry));
     for (entry, plan) in held {
         api.feed.held.lock().entry(plan).or_default().insert(entry);
@@ -222,7 +243,7 @@ pub async fn feed(
             kind,
             plan: task.plan.to_string(),
             index: task.index,
-            name: plans.get(&task.plan)?.name(task.index),
+            name: names.get(&task)?.clone(),
             hash: hash.to_string(),
             empty: hash == empty,
             flagged: flagged.contains(&task),

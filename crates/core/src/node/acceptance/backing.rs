@@ -149,7 +149,7 @@ impl Rivalry<'_> {
                 && self.plans.may_be_of_one_file(self.cx, id, plan)
         };
         let in_base = base().into_iter().flat_map(|it| it.findings.0.keys().copied());
-        let mut unread = in_base.chain(self.plans.undefined()).filter(is_alike);
+        let mut unread = in_base.chain(self.plans.undefined_namesakes(&own.name)).filter(is_alike);
         unread.find(|&id| found(id).is_some() || is_accepted(id)).filter(|_| !is_accepted(plan))
     }
 

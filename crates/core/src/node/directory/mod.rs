@@ -193,7 +193,6 @@ impl Directory {
         self.take_back(id);
         self.announce(id, &known.header.name);
         self.undefined.remove(&id);
-        self.weights.waiting.remove(&id);
         self.weights.unfiled.add(id, known.plan.memory_bytes(), self.scale);
         self.makers.insert(known.plan.outputs_outline(), id);
         self.readers.insert(known.plan.inputs_outline(), id);
@@ -259,6 +258,13 @@ impl Directory {
     /// The plans that this node has heard of, and whose definitions are not here or wait for memory.
     pub fn undefined(&self) -> impl Iterator<Item = PlanId> {
         self.undefined.iter().copied()
+    }
+
+    /// Those of them that may have this name.
+    pub fn undefined_namesakes(&self, name: &str) -> impl Iterator<Item = PlanId> + use<'_> {
+        let key = (!self.undefined.is_empty()).then(|| NameKey::of(name));
+        let named = |key| self.named.range((key, PlanId([0; 8]))..=(key, PlanId([u8::MAX; 8])));
+        key.into_iter().flat_map(named).map(|&(_, id)| id).filter(|id| self.undefined.contains(id))
     }
 
     /// Every plan that makes the name is among these.

@@ -24,9 +24,17 @@ impl Directory {
 
     /// The tasks whose output has this name, one for each plan.
     pub fn producers(&self, name: &str) -> impl Iterator<Item = TaskId> {
+        self.producers_besides(name, None)
+    }
+
+    pub fn producers_besides(
+        &self,
+        name: &str,
+        own: Option<PlanId>,
+    ) -> impl Iterator<Item = TaskId> {
         self.makers(name)
             .into_iter()
-            .filter(|&plan| !self.is_outvoted(plan))
+            .filter(move |&plan| Some(plan) != own && !self.is_outvoted(plan))
             .filter_map(move |plan| self.own_producer(plan, name))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Open plans have a common limit. Past it a planner's plan is refused, a repeat is made later, and a
 //! peer's plan *waits* as if its definition had not come. The others doze whenever they would pass it.
+//! One step can wake many, so against a planner's heavy plan they count until they are filed.
 
 use std::collections::BTreeMap;
 
@@ -74,8 +75,7 @@ pub struct Weights {
 }
 
 impl Directory {
-    /// The limit that so many more bytes in one open plan would pass. Any part of a set of plans that
-    /// fits does so too, so a start takes up again all that it had, if none waited.
+    /// The limit that so many more bytes in one open plan would pass.
     pub fn limit_passed_by(&self, bytes: usize) -> Option<usize> {
         let scale = self.scale;
         let [heavy, all] = scale.counts(bytes).then(|| self.bytes_taken())?;
@@ -84,6 +84,25 @@ impl Directory {
             return (heavy > 0).then_some(scale.0);
         }
         (all + bytes > scale.of_all()).then(|| scale.of_all())
+    }
+
+    /// The same for a planner's plan.
+    pub fn limit_passed_by_new(&self, bytes: usize) -> Option<usize> {
+        let scale = self.scale;
+        let unfiled = self.weights.unfiled.bytes.values().filter(|&&it| scale.is_heavy(it));
+        let is_past = scale.is_heavy(bytes)
+            && unfiled.copied().reduce(|a, b| a + b).is_some_and(|it| it + bytes > scale.0);
+        is_past.then_some(scale.0).or_else(|| self.limit_passed_by(bytes))
+    }
+
+    /// Whether an earlier start can have had so many more bytes open. One plan may pass the limit, and
+    /// none takes over half of it.
+    pub fn may_have_had(&self, bytes: usize) -> bool {
+        let (scale, beyond) = (self.scale, self.scale.0 / 2);
+        scale.counts(bytes).then(|| self.bytes_taken()).is_none_or(|[heavy, all]| {
+            (!scale.is_heavy(bytes) || heavy + bytes <= scale.0 + beyond)
+                && all + bytes <= scale.of_all() + beyond
+        })
     }
 
     pub fn is_overdrawn(&self) -> bool {

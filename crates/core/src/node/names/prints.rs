@@ -85,14 +85,15 @@ impl Lookup<'_> {
         stretches.into_iter().take(MOST_READS).filter_map(post).collect()
     }
 
-    /// Whether another plan's result of the task's name has yet to be compared with it.
-    fn awaits_twin(self, task: TaskId) -> bool {
-        let Some(known) = self.plans.plan_of(task) else { return false };
+    /// Whether another plan's result of the task's name has yet to be compared with it. This does not
+    /// wake the task's own plan.
+    fn awaits_twin(self, task: TaskId, name: &str) -> bool {
         let is_settled = |other| {
             self.cx.ledger.are_twins(task, other)
                 || self.cx.is_closed(other) && self.is_flagged(task) && self.is_flagged(other)
         };
-        self.plans.producers(&known.plan.name(task.index)).any(|it| it != task && !is_settled(it))
+        let mut others = self.plans.producers_besides(name, Some(task.plan));
+        others.any(|it| !is_settled(it)) && self.plans.plan_of(task).is_some()
     }
 
     /// Those that are kept of other plans' results whose names this plan makes.
@@ -103,8 +104,10 @@ impl Lookup<'_> {
             return Vec::new();
         }
         let names = self.booked_outputs(plan, Part::Rest);
-        let kept = names.iter().flat_map(|(name, _)| self.cx.book.accepted(name));
-        let twins = kept.filter(|it| it.task.plan != id && self.awaits_twin(it.task));
+        let twins = names.iter().flat_map(|(name, _)| {
+            let kept = self.cx.book.accepted(name).into_iter();
+            kept.filter(move |it| it.task.plan != id && self.awaits_twin(it.task, name))
+        });
         twins.map(|it| (it.task, Post::Accepted(it.print))).collect()
     }
 
@@ -141,7 +144,7 @@ impl NamesMut<'_> {
         let mut posts = Vec::new();
         for line in lines.iter().filter(|_| self.plans.len() > 1) {
             if let Fact::Accepted(result) = &line.fact
-                && self.lookup().awaits_twin(result.task)
+                && self.lookup().awaits_twin(result.task, &line.name)
             {
                 posts.push((result.task, Post::Accepted(result.print)));
             }

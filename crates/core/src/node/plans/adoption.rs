@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::PlansMut;
 use crate::ids::{NameKey, PackId, PlanId};
+use crate::io::Write;
 use crate::ledger::runs::Shared;
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
@@ -17,6 +18,7 @@ use crate::node::shelf::{Place, Stored};
 use crate::node::signals::Signal;
 use crate::pack::SharedManifest;
 use crate::plan::Plan;
+use crate::record::{Record, RecordKey};
 use crate::time::{HOUR, Millis};
 
 /// Making a name and looking it up takes as long as matching this many against a plan.
@@ -53,12 +55,20 @@ impl PlansMut<'_> {
         if !self.plans.weights.waiting.contains_key(&id)
             && let Some(plan) = self.read_definition(id)
         {
-            match self.has_room_for(id, plan.memory_bytes()) {
-                true => self.adopt(id, Known::new(Arc::new(plan), header, &self.cx.fleet)),
-                false => {
-                    _ = self.plans.weights.waiting.insert(id, (plan.memory_bytes(), self.cx.now))
-                }
+            let bytes = plan.memory_bytes();
+            let was_open = !self.cx.has_recovered() && self.plans.may_have_had(bytes);
+            if was_open || self.has_room_for(id, bytes) {
+                self.adopt(id, Known::new(Arc::new(plan), header, &self.cx.fleet));
+            } else {
+                self.plans.weights.waiting.insert(id, (bytes, self.cx.now));
+                self.cx.write(Write::Put(Record::WaitingPlan(id, bytes as u64)));
             }
+        }
+    }
+
+    fn end_wait(&mut self, id: PlanId) {
+        if self.plans.weights.waiting.remove(&id).is_some() {
+            self.cx.write(Write::Delete(RecordKey::WaitingPlan(id)));
         }
     }
 
@@ -84,7 +94,7 @@ impl PlansMut<'_> {
             self.cx.now >= since + PATIENCE && !self.plans.is_overdrawn()
         });
         let Some(&(id, _)) = oldest.or(fitting) else { return };
-        self.plans.weights.waiting.remove(&id);
+        self.end_wait(id);
         if let Some((plan, header)) = self.read_definition(id).zip(self.cx.ledger.header(id)) {
             self.adopt(id, Known::new(Arc::new(plan), header.clone(), &self.cx.fleet));
         }
@@ -99,6 +109,7 @@ impl PlansMut<'_> {
         if let Some(&first) = known.edition_times().first() {
             self.plans.review_editions_at(first, id);
         }
+        self.end_wait(id);
         self.plans.insert(id, known);
         self.note_repeat(id);
         self.note_rivals(id);

@@ -134,14 +134,40 @@ fn released_data_stays_for_a_plan_that_waits_for_memory() {
     assert_eq!(super::copies(&bench), 2);
 }
 
+/// One step can wake them all.
 #[test]
-fn a_finished_plan_makes_room_at_once() {
+fn finished_plans_leave_a_planner_no_room_until_they_are_filed() {
     let mut bench = with_little_memory();
     bench.link_all();
-    for turn in 1..=6 {
+    for turn in 1..=2 {
         bench.submit(0, &heavy(&format!("p{turn}"), &[]));
         assert!(run_within_limit(&mut bench, |it| it.finals.len() == 2 * turn));
         bench.wait(10 * MINUTE);
+    }
+    assert!(bench.command(0, Command::Submit(heavy("p3", &[]))).is_err());
+    (0..100).for_each(|_| bench.wait(HOUR));
+    bench.submit(0, &heavy("p3", &[]));
+}
+
+#[test]
+fn a_start_takes_up_the_plans_that_it_had_and_no_others() {
+    // After an hour one is open beyond the limit.
+    for (span, count) in [(MINUTE, 2), (3 * HOUR, 3)] {
+        let mut bench = with_little_memory();
+        let plans = submit_apart(&mut bench, 0..NODES, "never");
+        bench.link_all();
+        bench.drain();
+        bench.run_until(|it| it.now > span);
+        for node in 0..NODES {
+            let open = |bench: &Bench| {
+                let node = bench.hosts[node].node.inspect(0);
+                Vec::from_iter(plans.iter().copied().filter(|&id| node.plan(id).is_some()))
+            };
+            let before = open(&bench);
+            assert_eq!(before.len(), count);
+            bench.restart(node, bench.hosts[node].disk.clone());
+            assert_eq!(open(&bench), before, "node {node}");
+        }
     }
 }
 
@@ -203,12 +229,10 @@ fn rows(sol: u32) -> PlanDef {
 
 fn with_many_finished_tables() -> Bench {
     let mut bench = with_little_memory();
-    bench.link_among(0..3);
-    for sol in 1..=6 {
-        bench.submit(0, &rows(sol));
-        assert!(bench.run_until(|it| it.finals.len() == 600 * sol as usize));
-        bench.wait(10 * MINUTE);
-    }
+    (0..NODES).for_each(|node| _ = bench.submit(node, &rows(node as u32 + 1)));
+    bench.link_all();
+    assert!(bench.run_until(|it| it.finals.len() == 600 * NODES));
+    bench.wait(10 * MINUTE);
     bench
 }
 

@@ -1,0 +1,16 @@
+# A release of finished sols killed a node at every start
+
+**Found by** a tester that is a model, with [a script](../../tests/bugs/release-of-finished-sols-fills-memory/README). 93329d2f opened the way to it.
+
+**Cause.** Finished plans had stopped counting against the limit, so sixteen sols of rows were taken. A release woke each for its result's name, all in one step, and plans doze only between steps.
+
+**No rule at the place where plans wake can bound that.** A plan wakes behind a shared borrow, and the callers still hold borrows of those that woke before, so none can be put to sleep there.
+
+**Fix.** That part is undone: a planner's heavy plan is refused while it and the unfiled heavy ones would pass the limit. Repeats and peers' plans still look only at open plans, or they would wait for two sols.
+Filed plans and those of other groups can still be many. So a release now takes the name from the result, and does not ask its plan.
+
+**Test.** `finished_plans_leave_a_planner_no_room_until_they_are_filed` in crates/core/tests/nodes/definitions/weights.rs. It replaces the test of the opposite. The script now ends at the refusal.
+
+**Cost.** A seventh sol of CSV rows waits until the first is two sols old, as before 93329d2f.
+
+**Left.** [A gather over many such plans](../decisions/the-memory-of-plans.md#what-is-left) wakes them all.
