@@ -4,7 +4,7 @@
 
 **Cause.** The feed held the definition of every plan in a page at once. Sixteen finished sols of rows could be there because of [the same change](release-of-finished-sols-fills-memory.md).
 
-**Fix.** That change is undone, so the script ends at a refusal. Filed plans can still be many, so the feed also names its entries in turns, as listings do. A page stays whole.
+**Fix.** That change is undone, so the script ends at a refusal. Older plans can still be many, so the feed also names its entries in turns, as listings do. A page stays whole.
 
 **An option that lost.** Ending the page where a turn ends. Three open sols whose results alternate would give pages of a few entries.
 

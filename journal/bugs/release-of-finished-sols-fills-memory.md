@@ -6,10 +6,12 @@
 
 **No rule at the place where plans wake can bound that.** A plan wakes behind a shared borrow, and the callers still hold borrows of those that woke before, so none can be put to sleep there.
 
-**Fix.** That part is undone: a planner's heavy plan is refused while it and the unfiled heavy ones would pass the limit. Repeats and peers' plans still look only at open plans, or they would wait for two sols.
-Filed plans and those of other groups can still be many. So a release now takes the name from the result, and does not ask its plan.
+**Fix.** That part is undone: a planner's heavy plan is refused while it and the heavy ones that are open or under two sols old would pass the limit. Repeats and peers' plans still look only at open plans, or they would wait for two sols.
+Older plans and those of other groups can still be many. So a release now takes the name from the result, and does not ask its plan.
 
-**Test.** `finished_plans_leave_a_planner_no_room_until_they_are_filed` in crates/core/tests/nodes/definitions/weights.rs. It replaces the test of the opposite. The script now ends at the refusal.
+**A wrong guess.** At first they counted until they were filed, as before 93329d2f. But a plan with a skipped task is never filed, so after six sealed sols the seventh was still refused six sols later.
+
+**Test.** `finished_plans_leave_a_planner_no_room_for_two_sols` in crates/core/tests/nodes/definitions/weights.rs. It replaces the test of the opposite. The script now ends at the refusal.
 
 **Cost.** A seventh sol of CSV rows waits until the first is two sols old, as before 93329d2f.
 

@@ -8,7 +8,7 @@ Finished plans counted for two sols more, and cancelled ones with over 100,000 i
 
 | Plan | Past the limit |
 | --- | --- |
-| A planner's | It is refused. Against a heavy one, finished heavy plans [count until they are filed](../bugs/release-of-finished-sols-fills-memory.md) |
+| A planner's | It is refused. Against a heavy one, finished heavy plans [count for two sols](../bugs/release-of-finished-sols-fills-memory.md) |
 | A repeat | It is made later. A heavy one goes more than a period ahead only while half of the room is free |
 | A peer's | It *waits*: the node has its bytes, and acts as if it had not. It deletes no released data meanwhile. [A start keeps to that](../bugs/restart-puts-running-plan-aside.md) |
 | One that is finished, long overdue or filed | It dozes, and wakes when a name concerns it. A finished one holds up no repeat or peer's plan |
@@ -37,6 +37,6 @@ A dozing table keeps the hashes of its names, since rows need have no part in co
 
 - **Plans that cannot go on keep their room** until they are filed, and a waiting plan holds back all releases. `known_issue_stuck_plans_keep_their_room` is expected to fail. `why` does not name the cause.
 - **The trace of withdrawals and flags has all plans in memory,** and so may the search for a revision's readers. `known_issue_a_withdrawal_wakes_every_plan` is expected to fail. It needs the outlines of filed plans' inputs, which no note has.
-- **So has a plan that reads results of many dozing ones,** if they are filed or came from several groups.
-- **Four to six sols of CSV rows still fill the limit** until they are filed. The next is refused.
+- **So has a plan that reads results of many dozing ones,** if they are older or came from several groups.
+- **Four to six sols of CSV rows still fill the limit** for two sols. The next is refused.
 - One open plan and one idle one may be awake beyond the limit. If both have the largest size, that passes 1 GB while a third is read.

@@ -184,7 +184,7 @@ impl Node {
     }
 
     fn check_memory(&self, plan: &Plan) -> Result<(), Refusal> {
-        let Some(limit) = self.plans.limit_passed_by_new(plan.memory_bytes()) else {
+        let Some(limit) = self.plans.limit_passed_by_new(&self.cx, plan.memory_bytes()) else {
             return Ok(());
         };
         Err(Refusal::Invalid(format!(

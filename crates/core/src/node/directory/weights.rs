@@ -2,7 +2,7 @@
 //!
 //! Open plans have a common limit. Past it a planner's plan is refused, a repeat is made later, and a
 //! peer's plan *waits* as if its definition had not come. The others doze whenever they would pass it.
-//! One step can wake many, so against a planner's heavy plan they count until they are filed.
+//! One step can wake many, so against a planner's heavy plan they count until they are two sols old.
 
 use std::collections::BTreeMap;
 
@@ -86,12 +86,17 @@ impl Directory {
         (all + bytes > scale.of_all()).then(|| scale.of_all())
     }
 
-    /// The same for a planner's plan.
-    pub fn limit_passed_by_new(&self, bytes: usize) -> Option<usize> {
+    /// The same for a planner's plan. This goes by age, since some finished plans are never filed.
+    pub fn limit_passed_by_new(&self, cx: &Context, bytes: usize) -> Option<usize> {
         let scale = self.scale;
-        let unfiled = self.weights.unfiled.bytes.values().filter(|&&it| scale.is_heavy(it));
-        let is_past = scale.is_heavy(bytes)
-            && unfiled.copied().reduce(|a, b| a + b).is_some_and(|it| it + bytes > scale.0);
+        let is_recent = |id| {
+            cx.mission_time()
+                <= self.plans[id].header.submitted.saturating_add(cx.limits.filed_after)
+        };
+        let heavy = self.weights.unfiled.bytes.iter().filter(|it| scale.is_heavy(*it.1));
+        let counted = heavy.filter(|it| self.stays_awake(it.0) || is_recent(it.0));
+        let taken: usize = counted.map(|it| it.1).sum();
+        let is_past = scale.is_heavy(bytes) && taken > 0 && taken + bytes > scale.0;
         is_past.then_some(scale.0).or_else(|| self.limit_passed_by(bytes))
     }
 
@@ -110,12 +115,14 @@ impl Directory {
         heavy > self.scale.0 || all > self.scale.of_all()
     }
 
+    fn stays_awake(&self, id: &PlanId) -> bool {
+        self.open.contains_key(id) || self.plans[id].plan.is_sleepless()
+    }
+
     /// Of the heavy plans that must stay awake, and of all such.
     fn bytes_taken(&self) -> [usize; 2] {
-        let stays_awake = |(id, _): &(&PlanId, &usize)| {
-            self.open.contains_key(id) || self.plans[id].plan.is_sleepless()
-        };
-        let taken = || self.weights.unfiled.bytes.iter().filter(stays_awake).map(|it| *it.1);
+        let unfiled = || self.weights.unfiled.bytes.iter();
+        let taken = || unfiled().filter(|it| self.stays_awake(it.0)).map(|it| *it.1);
         [taken().filter(|&it| self.scale.is_heavy(it)).sum(), taken().sum()]
     }
 

@@ -134,18 +134,21 @@ fn released_data_stays_for_a_plan_that_waits_for_memory() {
     assert_eq!(super::copies(&bench), 2);
 }
 
-/// One step can wake them all.
+/// One step can wake them all. These have a withdrawn result, and so are never filed.
 #[test]
-fn finished_plans_leave_a_planner_no_room_until_they_are_filed() {
+fn finished_plans_leave_a_planner_no_room_for_two_sols() {
     let mut bench = with_little_memory();
     bench.link_all();
     for turn in 1..=2 {
-        bench.submit(0, &heavy(&format!("p{turn}"), &[]));
+        let plan = bench.submit(0, &heavy(&format!("p{turn}"), &[]));
         assert!(run_within_limit(&mut bench, |it| it.finals.len() == 2 * turn));
+        let tasks = vec![TaskId { plan, index: 0 }.alone()];
+        let order = Order::Withdraw { reason: "-".into(), successor: None };
+        bench.command(0, Command::Order { plan, tasks, order }).unwrap();
         bench.wait(10 * MINUTE);
     }
     assert!(bench.command(0, Command::Submit(heavy("p3", &[]))).is_err());
-    (0..100).for_each(|_| bench.wait(HOUR));
+    (0..50).for_each(|_| bench.wait(HOUR));
     bench.submit(0, &heavy("p3", &[]));
 }
 
