@@ -12,7 +12,7 @@ The script uses a tenth of that size. In the control the second plan does not re
 
 **Fix.** The search goes from each unrun task to the ranges of its readers, and keeps one count for each task. No task's inputs are spelt out, so it needs no limit.
 
-**Cost.** While plans read from each other, a question matches the name of each of their unrun tasks two or three times.
+**Cost.** It matched the name of each unrun task of such plans two or three times, which [killed a node](status-of-plans-that-read-each-other-kills-node.md).
 
 **Test.** [The script](../../tests/bugs/status-of-interleaved-plans-fills-memory/README), which failed before and passes now.
 `a_question_about_large_plans_that_read_each_other_takes_little_memory` in crates/core/tests/nodes/dead_ends/obstacles.rs takes 199 MB and fails without the fix.

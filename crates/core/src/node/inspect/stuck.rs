@@ -3,6 +3,7 @@
 
 mod barred;
 mod cycles;
+mod loops;
 mod places;
 
 use std::collections::BTreeMap;
@@ -167,8 +168,18 @@ impl Trace<'_> {
     fn cause(&self, (at, task): Spot) -> Cause {
         match self.fate((at, task)) {
             Fate::Stuck => self.causes[at][task as usize],
-            _ => self.firsts[at] + task,
+            _ => self.number((at, task)),
         }
+    }
+
+    /// The task with that number, counted through all the plans.
+    fn spot(&self, number: u32) -> Spot {
+        let at = self.firsts.partition_point(|&first| first <= number) - 1;
+        (at, number - self.firsts[at])
+    }
+
+    fn number(&self, (at, task): Spot) -> u32 {
+        self.firsts[at] + task
     }
 
     fn list(&mut self, obstacle: Obstacle) -> Cause {
@@ -179,8 +190,7 @@ impl Trace<'_> {
     fn obstacle(&self, spot: Spot) -> Option<Obstacle> {
         let cause =
             matches!(self.fate(spot), Fate::Stuck | Fate::Unwitnessed).then(|| self.cause(spot))?;
-        let at = self.firsts.partition_point(|&first| first <= cause) - 1;
-        let index = cause - self.firsts[at];
+        let (at, index) = self.spot(cause);
         Some(match self.fates.get(at).map(|fates| fates[index as usize]) {
             None => self.listed[index as usize].clone(),
             Some(Fate::Stopped(stage)) => self.as_obstacle((at, index), Bar::Stopped(stage)),

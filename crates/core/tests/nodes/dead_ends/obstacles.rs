@@ -162,14 +162,18 @@ fn peak_memory() -> u64 {
     line.split_whitespace().next().unwrap().parse().unwrap()
 }
 
-/// Each of 20,000 maps reads the 200 tiles that another plan makes of this input. Gives how many tasks of
-/// the maps' plan are stuck, and the memory that the answer took.
+/// Each of 20,000 maps reads the 200 tiles that another plan makes of this input.
 fn ask_about_interleaved_plans(input: &str) -> (usize, u64) {
-    let mut bench = Bench::new();
     let blocks =
         vec![block("mesh", 1, &["go"], false), block("map", 20_000, &["tile/{1..200}"], false)];
+    ask_about(blocks, block("tile", 200, &[input], false))
+}
+
+/// Gives how many tasks of the first plan are stuck, and the memory that the answer took.
+fn ask_about(blocks: Vec<BlockDef>, tiles: BlockDef) -> (usize, u64) {
+    let mut bench = Bench::new();
     let maps = bench.submit(0, &plan(0..4, blocks));
-    let tiles = plan(0..4, vec![block("tile", 200, &[input], false)]);
+    let tiles = plan(0..4, vec![tiles]);
     let tiles = bench.submit(1, &PlanDef { name: "tiles".into(), ..tiles });
     bench.link(0, 1);
     assert!(bench.run_until(|it| it.hosts[0].node.inspect(0).plan(tiles).is_some()));
@@ -183,6 +187,27 @@ fn a_question_about_large_plans_that_read_each_other_takes_little_memory() {
     let (stuck, memory) = ask_about_interleaved_plans("mesh/1");
     assert_eq!(stuck, 0);
     assert!(memory < 40_000, "it took {memory} kB");
+}
+
+/// The tile is made of this input.
+fn ask_about_many_maps(input: &str) -> (usize, u64) {
+    let maps = block("map", 150_000, &["mesh/{i}", "tile/1"], false);
+    let blocks = vec![block("mesh", 150_000, &["raw/{i}"], false), maps];
+    ask_about(blocks, block("tile", 1, &[input], false))
+}
+
+#[test]
+fn plans_whose_blocks_form_no_cycle_take_no_memory_for_a_search() {
+    let (stuck, memory) = ask_about_many_maps("mesh/1");
+    assert_eq!(stuck, 0);
+    assert!(memory < 5_000, "it took {memory} kB");
+}
+
+#[test]
+fn a_search_among_many_tasks_takes_a_few_bytes_for_each() {
+    let (stuck, memory) = ask_about_many_maps("map/1");
+    assert_eq!(stuck, 150_000);
+    assert!(memory < 8_000, "it took {memory} kB");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::loops::after_cycles;
 use crate::ids::PlanId;
 use crate::plan::{Plan, Prefixes};
 
@@ -32,6 +33,11 @@ impl Places {
         self.sorted(self.outputs.above(name.as_bytes()))
     }
 
+    /// The plans that may make a name which starts so.
+    pub fn makers_under(&self, prefix: &str) -> Vec<usize> {
+        self.sorted(self.outputs.around(prefix.as_bytes()))
+    }
+
     pub fn readers(&self, name: &str) -> Vec<usize> {
         self.sorted(self.inputs.above(name.as_bytes()))
     }
@@ -49,24 +55,15 @@ impl Places {
         plans: &[&Plan],
         mut reads: impl FnMut(usize, usize) -> bool,
     ) -> Vec<usize> {
-        let (mut readers, mut makers) = (vec![Vec::new(); plans.len()], vec![0; plans.len()]);
+        let mut needs = Vec::new();
         for (reader, plan) in plans.iter().enumerate() {
             let near = plan.inputs_outline().prefixes().flat_map(|it| self.outputs.around(it));
-            for maker in
-                self.sorted(near).into_iter().filter(|&it| it != reader && reads(reader, it))
-            {
-                readers[maker].push(reader);
-                makers[reader] += 1;
-            }
+            let makers =
+                self.sorted(near).into_iter().filter(|&it| it != reader && reads(reader, it));
+            needs.extend(makers.map(|maker| [maker, reader]));
         }
-        let mut free = Vec::from_iter((0..plans.len()).filter(|&at| makers[at] == 0));
-        while let Some(maker) = free.pop() {
-            for &reader in &readers[maker] {
-                makers[reader] -= 1;
-                free.extend((makers[reader] == 0).then_some(reader));
-            }
-        }
-        (0..plans.len()).filter(|&at| makers[at] > 0).collect()
+        let is_left = after_cycles(plans.len(), needs);
+        (0..plans.len()).filter(|&at| is_left[at]).collect()
     }
 }
 
