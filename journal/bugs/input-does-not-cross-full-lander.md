@@ -7,7 +7,7 @@ Lander-2 uses 673 of its 685 MB, and 541 MB of that is raw data. Both its neighb
 
 **Cause.** A lander takes copies until only a twentieth of its disk is left. It passed tokens on to make room only for what it wanted itself.
 
-**Fix.** A lander, relay or archive that turns away what another node asks for keeps that much room from guests for half an hour, and passes tokens on until it has it. See [the passage](../decisions/the-passage.md).
+**Fix.** A lander, relay or archive that turns away what another node asks for keeps that much room from saved data for half an hour, and passes tokens on until it has it. See [the passage](../decisions/the-passage.md).
 
 **Test.** `an_input_crosses_a_full_lander_whose_neighbours_have_room`, which was expected to fail.
 

@@ -2,6 +2,7 @@
 
 mod afar;
 mod basins;
+mod blockage;
 mod cases;
 mod checks;
 mod claims;

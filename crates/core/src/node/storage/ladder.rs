@@ -71,7 +71,7 @@ impl Tenant {
     pub(super) fn top(self) -> Rung {
         match self {
             Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => Rung::Parts,
-            Self::Passing | Self::Requested => Rung::Parts,
+            Self::SecondCopy | Self::Passing | Self::Requested => Rung::Parts,
             Self::Repair | Self::Repeat | Self::Asked => Rung::Needed,
             Self::Output => Rung::Pinned,
             Self::Instrument => Rung::Unoffered,

@@ -58,7 +58,9 @@ pub struct Disk {
 pub enum Tenant {
     /// A pack that this node will have to keep for others.
     Guest,
-    /// The same, of results.
+    /// The same, of raw data that is short of a copy. It goes before any fetch that would cross this node.
+    SecondCopy,
+    /// A guest of results.
     GuestResult,
     /// The same, of raw data from a rover that is short of links and has less room.
     Overflow,
@@ -210,13 +212,14 @@ impl Storage {
 
     /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
     /// No room would help one that is larger than the disk.
-    fn awaited_room(&self, cx: &Context) -> u64 {
+    fn awaited_room(&self, cx: &Context, tenant: Tenant) -> u64 {
         let refused = |shortages: &Shortages| {
             shortages.recent(cx.now).map(|it| it.needed_bytes).filter(|&it| it < self.capacity(cx))
         };
         let own = refused(&self.disk.shortages).unwrap_or(0).saturating_mul(LIKE_PACKS);
         let share = self.capacity(cx) / RESULTS_SHARE;
-        let crossing = refused(&self.disk.blockages).map_or(0, |bytes| bytes + share);
+        let blocked = refused(&self.disk.blockages).filter(|_| tenant != Tenant::SecondCopy);
+        let crossing = blocked.map_or(0, |bytes| bytes + share);
         self.disk.awaited_bytes.max(own).max(crossing).min(self.capacity(cx) / AWAITED_SHARE)
     }
 
@@ -224,9 +227,9 @@ impl Storage {
     /// Copy tokens drain to it, so nothing else would ever take them off it.
     pub fn is_crowded_out(&self, cx: &Context) -> bool {
         cx.spec().role > Role::Rover
-            && self.awaited_room(cx) > 0
+            && self.awaited_room(cx, Tenant::Guest) > 0
             && !self.is_roomy(cx)
-            && self.room_for(cx, Tenant::Repair) <= self.awaited_beyond_reserve(cx)
+            && self.room_for(cx, Tenant::Repair) <= self.awaited_beyond_reserve(cx, Tenant::Guest)
             || self.is_cramped_relay(cx)
     }
 
@@ -238,8 +241,8 @@ impl Storage {
     }
 
     /// The reserve has a share for results already.
-    fn awaited_beyond_reserve(&self, cx: &Context) -> u64 {
-        self.awaited_room(cx).saturating_sub(self.capacity(cx) / RESULTS_SHARE)
+    fn awaited_beyond_reserve(&self, cx: &Context, tenant: Tenant) -> u64 {
+        self.awaited_room(cx, tenant).saturating_sub(self.capacity(cx) / RESULTS_SHARE)
     }
 
     /// What an archive keeps free of data that is safe elsewhere, since it can hand none back. It takes
@@ -370,9 +373,9 @@ impl Storage {
                 let room = self.room_in_share(cx, tenant).saturating_sub(for_results);
                 return room.min(free.saturating_sub(least.max(self.fetch_margin(cx)) + caching));
             }
-            Tenant::Guest => {
-                (above_guests + self.awaited_beyond_reserve(cx)).max(self.kept_for_requests(cx))
-            }
+            Tenant::Guest | Tenant::SecondCopy => (above_guests
+                + self.awaited_beyond_reserve(cx, tenant))
+            .max(self.kept_for_requests(cx)),
             Tenant::Repeat => self.reserve(cx),
             Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,
             Tenant::Asked | Tenant::Output => self.reserve(cx) / 4,
@@ -500,9 +503,13 @@ impl StorageMut<'_> {
     }
 
     /// A lander, relay or archive has turned away a pack that another node asks for. It may be the only way
-    /// there, so it keeps that much room from guests, and passes tokens on until it has it.
+    /// there, so it keeps that much room from saved data, and passes tokens on until it has it. Nothing is
+    /// moved for a pack that is larger than the most that this would clear.
     pub(super) fn note_blockage(&mut self, bytes: u64, free_bytes: u64) {
-        if self.cx.spec().role > Role::Rover {
+        let (capacity, reserve) = (self.storage.capacity(self.cx), self.storage.reserve(self.cx));
+        let closed = reserve - self.storage.open_to_repairs(self.cx, self.cx.me, reserve);
+        let most = closed + capacity / AWAITED_SHARE - capacity / RESULTS_SHARE;
+        if self.cx.spec().role > Role::Rover && bytes <= most {
             self.storage.disk.blockages.note(bytes, Err(free_bytes), self.cx.now);
         }
     }

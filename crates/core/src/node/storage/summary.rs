@@ -31,6 +31,7 @@ impl Summary<'_> {
     pub fn load(&self) -> Load {
         let held = self.storage.room_held_for_repairs(self.cx, self.neighbours);
         let room_bytes = self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(held);
+        let to_save = self.storage.room_for(self.cx, Tenant::SecondCopy).saturating_sub(held);
         let least = self.storage.least_room(self.cx);
         let passing_bytes = match self.neighbours.ways_onward(self.cx).next().is_some() {
             true => self.storage.room_for(self.cx, Tenant::Passing),
@@ -48,7 +49,8 @@ impl Summary<'_> {
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult).max(least),
             figures: Figures::default()
                 .with(Figure::BudgetMinutes, self.slots.budget_left(self.cx).map(|it| it / MINUTE))
-                .with(Figure::CrowdedOut, needs_relief.then_some(1)),
+                .with(Figure::CrowdedOut, needs_relief.then_some(1))
+                .with(Figure::RoomToSave, (to_save > room_bytes).then_some(to_save)),
             runway: self.storage.runway(),
             doubled_bytes: self.storage.doubled_bytes(),
             raw_room_bytes: self.storage.room_for(self.cx, Tenant::Instrument),

@@ -9,7 +9,7 @@ use crate::node::neighbours::Peer;
 use crate::node::shelf::Stored;
 use crate::node::signals::Nodes;
 use crate::pack::{Item, Label, Lineage, Manifest};
-use crate::policy::{Cargo, Carry, Links, Stake, View};
+use crate::policy::{Cargo, Carry, Figure, Links, Load, Stake, View};
 use crate::time::Millis;
 
 /// No other peer has room for a second copy that has not been made in this share of the `silence`.
@@ -190,6 +190,7 @@ impl TransportMut<'_> {
 
     /// Whether raw data may take the room that the peer keeps for results, which may never come and
     /// can be made again. It may if it is in danger, or if new data would be refused for its sake.
+    /// The part of that room which is kept for another node's fetch is open to a second copy at once.
     pub(super) fn goes_before_results(&self, to: NodeId, stored: &Stored, cell: &PackCell) -> bool {
         let fleet = &self.cx.fleet;
         let drains = fleet.role(to) > fleet.role(self.cx.me);
@@ -197,26 +198,43 @@ impl TransportMut<'_> {
         let is_only_way = fleet.role(self.cx.me) == Role::Archive && fleet.is_relay(to);
         let patience =
             if drains || is_only_way { fleet.silence / ONE_COPY_SHARE } else { fleet.silence };
-        let is_in_danger = !self.cx.suspects.is_sound(cell)
-            && (cell.was_saved() || stored.waited(self.cx.now) > patience);
+        let lacks_a_copy = !self.cx.suspects.is_sound(cell);
+        let is_in_danger =
+            lacks_a_copy && (cell.was_saved() || stored.waited(self.cx.now) > patience);
         let leaves = |closed| self.leaves_room(to, stored.usage.bytes, closed);
         is_in_danger && leaves(self.storage.closed_to_repairs(self.cx, to))
+            || lacks_a_copy && self.kept_for_results(to).is_some_and(leaves)
             || drains
                 && cell.kept_by(self.cx.me)
                 && self.storage.is_pressed_towards(self.cx, to)
                 && leaves(self.storage.closed_to_relief(self.cx, to))
     }
 
+    /// The rest of the peer's room for repairs, if it keeps a part for a fetch.
+    fn kept_for_results(&self, to: NodeId) -> Option<u64> {
+        let load = self.told_room(to)?.0;
+        let open = load.figures.get(Figure::RoomToSave)?;
+        Some((load.room_bytes + load.repair_room_bytes).saturating_sub(open))
+    }
+
+    /// The peer's last word, and the bytes that have set out for it since.
+    fn told_room(&self, to: NodeId) -> Option<(&Load, u64)> {
+        let peer = self.neighbours.receiver(to)?;
+        Some(match self.neighbours.shipments_in_pass(to) {
+            Some(shipments) => (shipments.load.as_ref()?, shipments.bytes()),
+            None => (peer.load.as_ref()?, peer.send_queue.window.queued_bytes()),
+        })
+    }
+
     /// The sender sees to this. The peer cannot tell relief from a repair, and one refusal would hold
     /// back both.
     fn leaves_room(&self, to: NodeId, bytes: u64, closed: u64) -> bool {
-        let Some(peer) = self.neighbours.receiver(to).filter(|_| closed > 0) else { return true };
-        let (told, on_its_way) = match self.neighbours.shipments_in_pass(to) {
-            Some(shipments) => (&shipments.load, shipments.bytes()),
-            None => (&peer.load, peer.send_queue.window.queued_bytes()),
+        let fits = |(load, on_its_way): (&Load, u64)| {
+            closed + on_its_way + bytes <= load.room_bytes + load.repair_room_bytes
         };
-        let room = told.as_ref().map_or(0, |load| load.room_bytes + load.repair_room_bytes);
-        closed + on_its_way + bytes <= room
+        closed == 0
+            || self.neighbours.receiver(to).is_none()
+            || self.told_room(to).is_some_and(fits)
     }
 
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
