@@ -10,8 +10,8 @@
 Where templates cannot tell which block makes an input, as with a table, up to 100,000 names are looked up. Past that, every block that may make it counts.
 The search among tasks keeps 9 bytes for each, and gathers the readers of 8,192 makers at a time.
 
-**Tests.** `plans_whose_blocks_form_no_cycle_take_no_memory_for_a_search` and `a_search_among_many_tasks_takes_a_few_bytes_for_each` each took 40 MB before, and failed.
-So did [the script](../../tests/bugs/status-of-plans-that-read-each-other-kills-node/README).
+**Tests.** `plans_whose_blocks_form_no_cycle_take_little_memory` and `a_search_among_many_tasks_takes_a_few_bytes_for_each` each took 40 MB before, and failed.
+So did [the script](../../tests/bugs/status-of-plans-that-read-each-other-kills-node/README), which now takes 2 CPU s and 74 MB. Only the script bounds the time.
 
 **What is left.** If blocks of several plans do form a cycle, each question still matches the name of each of their unrun tasks two or three times. With millions of those, that holds up the node.
 Keeping the answer between questions would mend that. It was not tried.

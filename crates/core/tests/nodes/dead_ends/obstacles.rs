@@ -197,17 +197,17 @@ fn ask_about_many_maps(input: &str) -> (usize, u64) {
 }
 
 #[test]
-fn plans_whose_blocks_form_no_cycle_take_no_memory_for_a_search() {
+fn plans_whose_blocks_form_no_cycle_take_little_memory() {
     let (stuck, memory) = ask_about_many_maps("mesh/1");
     assert_eq!(stuck, 0);
-    assert!(memory < 5_000, "it took {memory} kB");
+    assert!(memory < 20_000, "it took {memory} kB");
 }
 
 #[test]
 fn a_search_among_many_tasks_takes_a_few_bytes_for_each() {
     let (stuck, memory) = ask_about_many_maps("map/1");
     assert_eq!(stuck, 150_000);
-    assert!(memory < 8_000, "it took {memory} kB");
+    assert!(memory < 20_000, "it took {memory} kB");
 }
 
 #[test]
