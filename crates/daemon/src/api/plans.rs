@@ -374,6 +374,8 @@ pub async fn failures(
                 node.producers(name).into_iter().flat_map(|task| node.failures(task, name)),
             );
         }
+        let mut seen = HashSet::new();
+        failures.retain(|(_, log)| seen.insert(log.clone()));
         failures.sort_by_key(|(run, _)| {
             (run.failure().is_some_and(|it| !it.retried), run.epoch, run.id.attempt)
         });

@@ -53,10 +53,13 @@ impl AcceptanceMut<'_> {
             let may_succeed = |cell: &TaskCell| is_backed(cell) && !plans.is_outvoted(other);
             let is_doomed = |cell: &TaskCell| cell.is_given_up() || !quitters(cell).is_empty();
             let tells = |cell: &TaskCell| may_succeed(cell) || is_doomed(cell);
-            if !ledger.tasks(other, 0..plans[&other].header.tasks).any(|it| tells(it.1)) {
-                continue;
+            let all = ledger.tasks(other, 0..plans[&other].header.tasks);
+            let mut theirs = Vec::from_iter(all.filter(|it| tells(it.1)).map(|it| it.0));
+            // Matching takes a look at each name, so it begins on the side that has fewer.
+            if theirs.iter().map(Range::len).sum::<usize>() > tasks.len() {
+                theirs = plans.namesakes(plan, tasks.clone(), other);
             }
-            let namesakes = plans.namesakes(plan, tasks.clone(), other).into_iter();
+            let namesakes = theirs.into_iter();
             for (theirs, its) in
                 namesakes.flat_map(|it| ledger.tasks(other, it)).filter(|it| tells(it.1))
             {

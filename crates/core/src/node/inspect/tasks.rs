@@ -172,10 +172,20 @@ impl<'a> Inspector<'a> {
         })
     }
 
+    /// The task, and then its namesakes in the other rounds of its repeat, whose failures it shares.
+    pub(super) fn in_all_rounds(&self, task: TaskId) -> impl Iterator<Item = TaskId> {
+        let plans = &self.node.plans;
+        let namesakes = plans.other_rounds(task.plan).flat_map(move |plan| {
+            let tasks = plans.namesakes(task.plan, task.alone(), plan).into_iter().flatten();
+            tasks.map(move |index| TaskId { plan, index })
+        });
+        std::iter::once(task).chain(namesakes)
+    }
+
     /// A task's failed runs, each with the name of its log. Acceptance forgets the failures before
     /// it, unless a planner had asked for a retry.
     pub fn failures(&self, task: TaskId, name: &str) -> Vec<(Run, String)> {
-        let runs = self.cell(task).into_iter().flat_map(|cell| &cell.runs);
+        let runs = self.in_all_rounds(task).filter_map(|it| self.cell(it)).flat_map(|it| &it.runs);
         let logs = runs.map(|run| (run, log_name(name, run.id)));
         logs.filter(|(run, log)| run.failure().is_some() || !self.datasets(log).is_empty())
             .map(|(run, log)| (*run, log))

@@ -127,7 +127,15 @@ impl Inspector<'_> {
             Stage::Failing | Stage::Disputed | Stage::Failed => {
                 match self.chances.dead_end(self.case(task), cell) {
                     Some(DeadEnd::Attempts) => Wait::Retry(failed_on()),
-                    Some(DeadEnd::GivenUp) => Wait::Reprieve,
+                    Some(DeadEnd::GivenUp) => {
+                        let earlier =
+                            self.in_all_rounds(task).skip(1).filter_map(|it| self.cell(it));
+                        let runs = earlier.flat_map(|cell| cell.failures());
+                        match Vec::from_iter(runs.map(|run| run.id.start.node)) {
+                            nodes if nodes.is_empty() => Wait::Reprieve,
+                            nodes => Wait::Retry(nodes),
+                        }
+                    }
                     other => other.map_or(Wait::Nothing, Wait::Replacement),
                 }
             }

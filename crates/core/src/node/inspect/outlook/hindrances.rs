@@ -220,7 +220,9 @@ impl Inspector<'_> {
             let answer = |node| answers(node).then(|| start(node));
             terms.are_settled_by(answer, |node| cx.ledger.is_destroyed(node))
         };
-        match (0..=nodes.len()).find(is_enough).unwrap_or(nodes.len()) {
+        // If a retired one is needed, it never comes.
+        let never = usize::from(!terms.parties().iter().all(may_return));
+        match (0..=nodes.len()).find(is_enough).unwrap_or(nodes.len().max(never)) {
             0 => Absentees::default(),
             needed => Absentees { nodes, needed },
         }
