@@ -12,6 +12,7 @@ Older plans and those of other groups can still be many. So a release now takes 
 **A wrong guess.** At first they counted until they were filed, as before 93329d2f. But a plan with a skipped task is never filed, so after six sealed sols the seventh was still refused six sols later.
 
 **Test.** `finished_plans_leave_a_planner_no_room_for_two_sols` in crates/core/tests/nodes/definitions/weights.rs. It replaces the test of the opposite. The script now ends at the refusal.
+It was also run once with a `time_scale` of 4,000 and more patience, so that all sixteen sols were taken. The home of 1 GB then served the feed with a peak of 686 MB, and lived through the release.
 
 **Cost.** A seventh sol of CSV rows waits until the first is two sols old, as before 93329d2f.
 

@@ -37,6 +37,6 @@ A dozing table keeps the hashes of its names, since rows need have no part in co
 
 - **Plans that cannot go on keep their room** until they are filed, and a waiting plan holds back all releases. `known_issue_stuck_plans_keep_their_room` is expected to fail. `why` does not name the cause.
 - **The trace of withdrawals and flags has all plans in memory,** and so may the search for a revision's readers. `known_issue_a_withdrawal_wakes_every_plan` is expected to fail. It needs the outlines of filed plans' inputs, which no note has.
-- **So has a plan that reads results of many dozing ones,** if they are older or came from several groups.
+- **So has a plan that reads results of many dozing ones,** if they are older or came from several groups. `known_issue_a_gather_wakes_every_plan_that_it_reads` is expected to fail.
 - **Four to six sols of CSV rows still fill the limit** for two sols. The next is refused.
 - One open plan and one idle one may be awake beyond the limit. If both have the largest size, that passes 1 GB while a third is read.

@@ -264,3 +264,15 @@ fn known_issue_a_withdrawal_wakes_every_plan() {
     bench.hosts[0].node.inspect(0).taint();
     assert!(awake(&bench, 0) <= ALL + LIMIT / 2, "the trace has all plans in memory");
 }
+
+#[test]
+#[should_panic(expected = "it has all their plans in memory")]
+fn known_issue_a_gather_wakes_every_plan_that_it_reads() {
+    let bench = with_many_finished_tables();
+    assert!(awake(&bench, 0) <= ALL + LIMIT / 2);
+    let draft = Draft::from_iter([block("all", 1, &["mesh/7-{1..6}/1"], false)]);
+    let gather = draft.into_compact("all".into(), vec![], &bench.fleet).unwrap();
+    let node = &bench.hosts[0].node;
+    node.check_submission(&corvid_core::node::Submission::new(gather)).unwrap();
+    assert!(awake(&bench, 0) <= ALL + LIMIT / 2, "it has all their plans in memory");
+}
