@@ -8,6 +8,6 @@
 
 **Fix.** It matches from the side that has fewer tasks: the other round's failed ones, or the ones that it is voting on.
 
-**Test.** Only the script, which compares processor time, so CI does not run it.
+**Test.** Only the script, which compares processor time, so CI does not run it. The home now takes 4.5 CPU seconds, against 4.1 in the control and 11 before.
 
 **What is left.** By reading, a large repeat in which most tasks have failed costs as much as before.
