@@ -69,4 +69,4 @@ About twenty new tests were not seen to fail, most of them for memory, where onl
 
 - The brief's three failures on real nodes with ballast. Only the rejoin has a script, and the other two ran as simulated drills.
 - The 36 failing seeds of 0.7.0, as a set. The early refusal of raw data had no new attempt.
-- A shorter manual: it has about 1,400 words more than that of 0.7.0. docs/measurements.md is still of 0.7.0.
+- A shorter manual: it has about 600 words more than that of 0.7.0. docs/measurements.md is still of 0.7.0.
