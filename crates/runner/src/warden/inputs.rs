@@ -241,9 +241,43 @@ impl Inputs {
     /// The size of each entry that the task has added, and by how much each input has grown.
     pub fn additions(&self) -> impl Iterator<Item = u64> {
         let bytes = |it: &Stamp| it.2.map_or(0, |(bytes, _)| bytes);
-        self.entries().filter_map(move |(path, now)| match self.laid_out.get(&path) {
-            Some(then) => bytes(&now).checked_sub(bytes(then)).filter(|&it| it > 0),
-            None => Some(bytes(&now)),
+        let movable = self.movable_sizes();
+        self.entries().filter_map(move |(path, now)| {
+            let given = movable.get(&now.0).copied();
+            match self.laid_out.get(&path) {
+                Some(then) => {
+                    bytes(&now).checked_sub(given.unwrap_or(bytes(then))).filter(|&it| it > 0)
+                }
+                None => Some(bytes(&now).saturating_sub(given.unwrap_or(0))),
+            }
+        })
+    }
+
+    /// Whether a file has been written to or removed.
+    pub fn are_altered(&self) -> bool {
+        let content = |it: &Stamp| it.2.map(|(bytes, [.., modified])| (bytes, modified));
+        self.any(|then, now| content(then) != content(now))
+    }
+
+    /// Whether an entry has gone, or has changed as by a link or a rename.
+    pub fn are_moved(&self) -> bool {
+        let modified = |it: &Stamp| it.2.map(|(_, [.., modified])| modified);
+        self.any(|then, now| {
+            then.0 != now.0 || then != now && then.1 == now.1 && modified(then) == modified(now)
+        })
+    }
+
+    /// Whether anything has changed, even if only for a while.
+    pub fn are_touched(&self) -> bool {
+        let mut all = self.laid_out.keys().map(PathBuf::as_path).chain(FOLDERS.map(Path::new));
+        self.any(|then, now| then != now)
+            || all.any(|it| !it.symlink_metadata().is_ok_and(|it| it.mtime() == INPUT_TIME))
+    }
+
+    /// Whether an entry has gone, or differs so from how it was laid out.
+    fn any(&self, differs: impl Fn(&Stamp, &Stamp) -> bool) -> bool {
+        self.laid_out.iter().any(|(path, then)| {
+            path.symlink_metadata().map_or(true, |it| differs(then, &stamp(&it)))
         })
     }
 

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, fstat, utimensat};
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
 use super::lessons::Habits;
 use super::misses::{Misses, cached};
@@ -51,11 +52,17 @@ pub enum Joins {
     /// It may have removed the link, or failed over it, before it joins. The try has none, and its
     /// calls are held up, only to find out.
     Traced,
+    /// As `Suspected`, but it has made the folders of an input's path, perhaps for a copy. Through the
+    /// link that would be the input itself, so the try counts only if it alters none.
+    Rebuilt,
 }
 
 impl Joins {
     fn has_link(self) -> bool {
-        matches!(self, Self::ByLink | Self::Suspected | Self::Clashing | Self::Untraced)
+        matches!(
+            self,
+            Self::ByLink | Self::Suspected | Self::Rebuilt | Self::Clashing | Self::Untraced
+        )
     }
 
     pub fn words(self, words: &[String], output: OutputForm) -> Vec<String> {
@@ -162,11 +169,10 @@ impl<'a> Witness<'a> {
 
     /// Call it at each check, since the cache may drop what it holds.
     pub fn look(&mut self) {
-        let Some(misses) = self.misses else { return };
+        let Some(misses) = self.misses.filter(|_| self.seen != Joins::Never) else { return };
         let (seen, is_all) = misses.ask(|| match cached(FIRST_PART.as_ref())? {
             true => match cached(TWO_PARTS.as_ref()) {
-                // It has made the folders of a joined path.
-                Some(true) => Some(Joins::Suspected),
+                Some(true) => Some(judge_folders(self.seen)),
                 Some(false) => Some(Joins::ByClimbing),
                 None => Some(Joins::Clashing),
             },
@@ -200,14 +206,17 @@ impl<'a> Witness<'a> {
             (Joins::ByLink, _) | (_, true) if was_taken || was_seen || was_listed(".") => {
                 Some(Joins::ByClimbing)
             }
+            (Joins::Rebuilt, true) => None,
             (Joins::ByLink, _) | (_, true) => {
                 *joins = Joins::ByLink;
                 None
             }
-            (Joins::Suspected, false) if was_taken => Some(Joins::Traced),
+            (Joins::Suspected | Joins::Rebuilt, false) if was_taken => Some(Joins::Traced),
             // The listing may have ended it before it joins.
-            (Joins::Suspected, false) if was_listed(".") => Some(Joins::ByClimbing),
-            (Joins::Suspected, false) if was_seen => Some(Joins::Traced),
+            (Joins::Suspected | Joins::Rebuilt, false) if was_listed(".") => {
+                Some(Joins::ByClimbing)
+            }
+            (Joins::Suspected | Joins::Rebuilt, false) if was_seen => Some(Joins::Traced),
             (Joins::Untraced, false) if !was_taken => is_whole.then_some(Joins::Never),
             (_, false) => is_whole.then_some(Joins::Traced),
         }
@@ -215,6 +224,20 @@ impl<'a> Witness<'a> {
 
     pub fn doubt(&self) -> Option<Doubt> {
         self.is_blind.then_some(Doubt::Lookups)
+    }
+}
+
+/// The task has made folders of a given path. If it has a file there for an input, it copies and does not join.
+fn judge_folders(seen: Joins) -> Joins {
+    let folder = link().join(DATA);
+    let is_input =
+        |path: &Path| path.strip_prefix(link()).is_ok_and(|it| Path::new("..").join(it).is_file());
+    if WalkDir::new(&folder).into_iter().flatten().any(|it| is_input(it.path())) {
+        Joins::Never
+    } else if seen == Joins::Rebuilt || folder.is_dir() {
+        Joins::Rebuilt
+    } else {
+        Joins::Suspected
     }
 }
 

@@ -307,7 +307,7 @@ impl Warden {
     ) -> Result<(), Fault> {
         self.inputs.give_back();
         self.clear()?;
-        self.arrange(order, in_memory, survey.moves_inputs)?;
+        self.arrange(order, in_memory, survey.moves_inputs())?;
         let again = protocol::encode(&Verdict::Again(inputs::wanted_again(&mut order.inputs)?))?;
         let mut exchange = || {
             self.node.write_all(&again)?;
@@ -528,7 +528,8 @@ impl Warden {
                     self.discard_checkpoint(order)?;
                 }
                 Ok(Try::Last(_)) | Err(Fault::Task(_))
-                    if !self.may_be_shut_down.get() && next.survey.end_if_intrusive() =>
+                    if !self.may_be_shut_down.get()
+                        && (next.survey.end_suspicion() | next.survey.end_if_intrusive()) =>
                 {
                     self.discard_checkpoint(order)?;
                 }

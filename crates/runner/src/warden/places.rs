@@ -33,6 +33,21 @@ const SEMAPHORE_BYTES: u64 = 1 << 20;
 const GUARDED: &str = "the program tries to change files or processes that are not its own, and its \
     signals interrupt the calls that this node must therefore judge; let the node make namespaces";
 
+const UNSURE: &str = "the program writes among its large inputs, and its signals interrupt the calls \
+    that tell whether it moves them; have it write in its working folder";
+
+/// Whether the program links, renames or removes an input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Moves {
+    #[default]
+    Unseen,
+    Seen,
+    /// A signal may have hidden that. The try is on plain files, which list unsorted, and counts only if it does.
+    Suspected,
+    /// A whole try on plain files has left them alone.
+    Never,
+}
+
 /// What the tries of a run have shown of its writes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
@@ -42,8 +57,7 @@ pub struct Survey {
     is_over: bool,
     need: Need,
     has_stopped_step: bool,
-    /// It links, renames or removes an input, which therefore must lie plainly beside its working folder.
-    pub moves_inputs: bool,
+    moves: Moves,
     /// It has been refused a change to another's file or process, so those calls stay held up.
     pub needs_guards: bool,
     /// Noted only once a setting has changed under the task, since it takes holding up every opening.
@@ -56,6 +70,31 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// Whether the inputs must lie plainly beside the working folder.
+    pub fn moves_inputs(&self) -> bool {
+        matches!(self.moves, Moves::Seen | Moves::Suspected)
+    }
+
+    /// Call it before each checkpoint, and at the end.
+    pub(super) fn note_inputs(&mut self, inputs: &Inputs) -> io::Result<()> {
+        if self.moves == Moves::Suspected && inputs.are_touched() {
+            if !inputs.are_moved() {
+                return Err(io::Error::other(UNSURE));
+            }
+            self.moves = Moves::Seen;
+        }
+        Ok(())
+    }
+
+    /// Whether the last try must be made again, because it had plain files for no reason.
+    pub fn end_suspicion(&mut self) -> bool {
+        let was_in_vain = self.moves == Moves::Suspected;
+        if was_in_vain {
+            self.moves = Moves::Never;
+        }
+        was_in_vain
+    }
+
     pub fn begin_inquiry(&mut self) {
         (self.inquires, self.is_over) = (true, false);
     }
@@ -118,7 +157,8 @@ impl<'a> Places<'a> {
         held.stops = survey.has_stopped_step;
         held.moves = inputs.are_apart()
             && !order.inputs.is_empty()
-            && (!survey.is_over || survey.moves_inputs);
+            && survey.moves != Moves::Never
+            && (!survey.is_over || survey.moves_inputs());
         let is_guarded = order.limits.patrol && (!survey.is_over || survey.needs_guards);
         if let Some(access) = order.access.as_ref().filter(|_| is_guarded) {
             (held.changes, held.scheduling) = (!folder.has_mounts(), !getpid().is_init());
@@ -186,7 +226,9 @@ impl<'a> Places<'a> {
         }
         // The call may have been about an input, or have ended the try before one that is.
         if self.held.moves {
-            self.survey.moves_inputs = true;
+            if self.survey.moves == Moves::Unseen {
+                self.survey.moves = Moves::Suspected;
+            }
             return Err(Fault::Outgrown);
         }
         if self.survey.need == Need::Folder || self.held.semaphores {
@@ -222,7 +264,7 @@ impl<'a> Places<'a> {
         self.has_joined |=
             self.held.lookups && stand_ins::paths_of(call, process).any(|it| joins::is_joined(&it));
         if self.held.moves && moves::is_hindered(call, process, &self.run) {
-            self.survey.moves_inputs = true;
+            self.survey.moves = Moves::Seen;
             return Err(Fault::Outgrown);
         }
         let of_files = self.held.changes.then(|| guards::judge_change(call, process, &self.run));

@@ -1,7 +1,9 @@
 //! Holds a running task to its limits, and suspends it when the node says so.
 
+use std::cell::LazyCell;
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
@@ -13,7 +15,7 @@ use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
 use super::family::{Census, Process};
-use super::joins::Witness;
+use super::joins::{Joins, Witness};
 use super::keeper::{Keeper, STANDSTILL};
 use super::lessons::{Habits, Lessons};
 use super::listener::Listener;
@@ -57,6 +59,8 @@ const UNHEARD: &str = "the program forks or opens a file to write, and this node
     unseen; allow the node a seccomp listener, or give the kind `checks_writes = true`";
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
     output; have it wait for its background processes, or kill them";
+const COPIED: &str = "the program makes an input's path in its working folder and alters an input, \
+    which it may have taken for its copy; have it put copies under another folder";
 const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
     process that the program left may still write its output";
 
@@ -371,6 +375,9 @@ impl Watch<'_, '_> {
                 shuns_hook: self.habits.shuns_hook || was_denied,
             }));
         }
+        let inputs = &self.warden.inputs;
+        refuse_if(self.habits.joins == Joins::Rebuilt && inputs.are_altered(), || COPIED.into())?;
+        self.places.survey.note_inputs(inputs)?;
         // Only a try on the disk has the room there watched.
         let is_unwatched = self.warden.folder.is_in_memory() && !self.order.checks_writes;
         if is_unwatched && self.warden.inputs.are_written() { Err(Fault::Outgrown) } else { Ok(()) }
@@ -533,7 +540,12 @@ impl Watch<'_, '_> {
         let added =
             self.order.limits.patrol.then(|| self.warden.inputs.additions()).into_iter().flatten();
         let lone = self.warden.folder.lone_size(&output::path(self.order));
-        let known = unnamed.map(|file| file.len()).chain(printed.or(lone)).chain(added);
+        let movable = LazyCell::new(|| self.warden.inputs.movable_sizes());
+        let given = |inode| movable.get(&inode).copied().unwrap_or(0);
+        let known = unnamed
+            .map(|file| file.len().saturating_sub(given(file.ino())))
+            .chain(printed.or(lone))
+            .chain(added);
         let list = || folder::sizes_of_made(self.warden.inputs.movable_sizes());
         let listed = lone.is_none().then(list).into_iter().flatten();
         let is_exceeded = folder::exceeds(most, known.map(Some).chain(listed))?;

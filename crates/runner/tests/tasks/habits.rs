@@ -154,6 +154,42 @@ pub async fn no_signal_hides_that_an_input_is_moved() {
     compare(&[Rig::new()], &[script], &vec![b'3'; 17 << 20]).await;
 }
 
+/// Its calls to rename are interrupted.
+const SIGNALLED: &str = r#"perl -e 'use Time::HiRes "ualarm"; $SIG{ALRM} = sub {}; ualarm 100, 100;
+    rename a, b for 1 .. 20000; ualarm 0'"#;
+
+pub async fn no_signal_takes_the_sorted_inputs_away() {
+    let script = format!("{SIGNALLED}; stat -fc %T ${{1%/*}} >> $0");
+    let inputs = [("raw/a", &vec![b'3'; 17 << 20][..])];
+    let rig = Rig::new();
+    assert_eq!(text(rig.run(&sh(&script), &inputs).await), "tmpfs\n");
+    // Nothing tells whether a move has put that file there.
+    let unsure = rig.run(&sh(&format!("{script}; touch $1.lock")), &inputs).await;
+    assert!(format!("{unsure:?}").contains("whether it moves"), "{unsure:?}");
+}
+
+pub async fn a_copy_under_the_path_of_an_input_is_not_that_input() {
+    let copy = "mkdir -p ./${1%/*}; tr 1 9 > ./$1 < $1; cat $1 ./$1 > $0";
+    let inputs = [("raw/a", &b"1\n"[..])];
+    for rig in every_layout() {
+        assert_eq!(text(rig.run(&sh(copy), &inputs).await), "1\n9\n");
+        // A check may or may not see the copy.
+        let brief = rig.run(&sh(&format!("{copy}; rm ./$1")), &inputs).await;
+        if !format!("{brief:?}").contains("under another folder") {
+            assert_eq!(text(brief), "1\n9\n");
+        }
+    }
+}
+
+pub async fn an_input_under_another_name_or_none_is_no_output() {
+    let inputs = [("raw/a", &vec![b'3'; 17 << 20][..])];
+    for script in ["ln $1 $1.txt; exec < $1.txt", "exec < $1; rm $1; sleep 0.5"] {
+        let mut kind = sh(&format!("{script}; wc -c > $0"));
+        kind.limits.output_bytes = Some(1 << 20);
+        assert_eq!(text(Rig::new().run(&kind, &inputs).await), "17825792\n", "{script}");
+    }
+}
+
 pub async fn large_inputs_can_be_linked_moved_and_edited() {
     let image = [&b"1\n2\n"[..], &vec![b'3'; 17 << 20]].concat();
     let unshelved = Rig::with(|_, it| it.checkpoints.bytes = 0);

@@ -251,6 +251,9 @@ fn main() -> ExitCode {
             small_inputs_can_be_linked_moved_and_edited,
             large_inputs_can_be_linked_moved_and_edited,
             no_signal_hides_that_an_input_is_moved,
+            no_signal_takes_the_sorted_inputs_away,
+            a_copy_under_the_path_of_an_input_is_not_that_input,
+            an_input_under_another_name_or_none_is_no_output,
         ],
         known_issues: [
             on_a_forgetful_disk_a_program_that_takes_the_name_proc_and_joins_misses_its_file,
