@@ -19,7 +19,11 @@ const LEAST_BYTES: u64 = 2_000_000;
 /// nobody needs could make the room.
 pub fn pour(world: &mut Simulation, dice: &mut Dice, group: &[NodeId]) -> Result<(), Failure> {
     let fleet = world.scenario().fleet.clone();
-    let node = dice.pick(&Vec::from_iter(group.iter().copied().filter(|&it| !fleet.is_relay(it))));
+    let takers = Vec::from_iter(group.iter().copied().filter(|&it| !fleet.is_relay(it)));
+    if takers.is_empty() {
+        return Ok(());
+    }
+    let node = dice.pick(&takers);
     let name = &fleet.node(node).name;
     fill_cache(world, dice, node)?;
     for &other in group.iter().filter(|&&it| it != node) {
