@@ -123,7 +123,19 @@ pub fn probe(world: &mut Simulation, dice: &mut Dice, group: &[NodeId]) -> Resul
         world.command(holder, Command::Flush).map_err(refused)?;
     }
     let keys = format!("inputs = ['probed/input']\nnodes = ['{name}']\npriority = 3");
-    world.command(asker, submit(&fleet, "probe", 1, &keys)).map_err(refused)?;
+    let plan = submit(&fleet, "probe", 1, &keys);
+    world.command(asker, plan.clone()).map_err(refused)?;
+    // A crash can swallow what was not yet answered, and a client then repeats it.
+    run_safely(world, world.now() + MINUTE)?;
+    wait_until_awake(world, group)?;
+    for item in ["probed/fetch", "probed/input"] {
+        if world.node(holder).is_some_and(|node| node.locate(item).is_none()) {
+            world.put_now(holder, item, 1_000).map_err(refused)?;
+        }
+    }
+    if world.node(asker).is_some_and(|node| node.inspect(0).plans_named("probe").is_empty()) {
+        world.command(asker, plan).map_err(refused)?;
+    }
 
     let end = world.now() + PATIENCE;
     for (item, is_fetched) in [("probed/fetch", true), ("probe/1", false)] {
