@@ -95,8 +95,9 @@ pub fn link() -> &'static Path {
 
 /// Whether a program has put a folder before a path that it was given.
 pub fn is_joined(path: &Path) -> bool {
+    let path = path.strip_prefix(ANCHOR).unwrap_or(path);
     let is_link_from = |skipped| path.iter().skip(skipped).collect::<PathBuf>().starts_with(link());
-    (0..path.iter().count()).any(is_link_from) && !path.starts_with(ANCHOR)
+    (0..path.iter().count()).any(is_link_from)
 }
 
 /// Whether this folder of the working folder holds only the way to the link.

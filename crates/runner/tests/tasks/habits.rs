@@ -124,6 +124,13 @@ pub async fn on_a_disk_a_scratch_folder_named_proc_hides_no_join() {
     compare(&every_layout()[1..], &scripts, b"pixels").await;
 }
 
+pub async fn a_traced_try_sees_a_join_to_tmpdir() {
+    let program = sh("rm -rf proc; cat $TMPDIR/$1 > $0; mkdir proc");
+    for rig in every_layout() {
+        assert_eq!(text(rig.run(&program, &[("raw/a", b"1")]).await), "1");
+    }
+}
+
 pub async fn a_program_that_removes_its_working_folder_can_join_or_cut() {
     let scripts = ["cat ./$2", "cat ${1%%.*}.hdr"].map(|it| format!("{it}; rm -r \"$(pwd -P)\""));
     let open = Rig::with(|_, it| it.sandbox = false);

@@ -252,6 +252,7 @@ fn main() -> ExitCode {
             large_inputs_can_be_linked_moved_and_edited,
             no_signal_hides_that_an_input_is_moved,
             no_signal_takes_the_sorted_inputs_away,
+            a_traced_try_sees_a_join_to_tmpdir,
             a_copy_under_the_path_of_an_input_is_not_that_input,
             an_input_under_another_name_or_none_is_no_output,
         ],
