@@ -209,6 +209,7 @@ These are measurements and checks, with their methods.
 - [A thousand processes that all have every fact](runs/thousand-processes-of-0.8.0.md)
 - [An independent record under faults, and an upgrade from 0.4.0](runs/an-independent-record.md)
 - [Checks after the redesigns of deletion, names, failure, runs and witnesses](runs/checks-after-the-redesigns.md)
+- [Checks that changed after 0.6.0](runs/checks-since-0.6.0.md)
 - [Checks that were weakened for 0.8.0, and restored](runs/checks-changed-for-0.8.0.md)
 - [Costs at real size](runs/costs-at-real-size.md)
 - [Every script, after the work on the known losses](runs/every-script-after-the-known-losses.md)
@@ -224,6 +225,7 @@ These are measurements and checks, with their methods.
 - [Scripts whose set-up changed for 0.6.0](runs/changed-set-ups-of-0.6.0.md)
 - [The figures of the ladder](runs/figures-of-the-ladder.md)
 - [The first fixes for 0.8.0](runs/first-fixes-for-0.8.0.md)
+- [The fixes at the limits for 0.8.0](runs/fixes-at-the-limits-for-0.8.0.md)
 - [The main job after the fixes of the known losses](runs/the-main-job-after-the-known-losses.md)
 - [The main job of 0.6.0 on real processes](runs/real-processes-of-0.6.0.md)
 - [The record and an upgrade, on the code of 0.7.0](runs/record-of-0.7.0.md)
@@ -266,6 +268,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [`get --follow` left out the doubts of earlier passes](bugs/follow-undercounts-doubts.md)
 - [`get --follow` waited for ever for a released result](bugs/follow-never-ends-after-release.md)
 - [`get --force` merged names that differ in case](bugs/get-force-merges-names-by-case.md)
+- [`get --force` merges two results if one has a hard link](bugs/get-force-merges-linked-result.md)
 - [`get --hash` did not fetch](bugs/get-by-hash-never-fetches.md)
 - [`get --latest --prefix` missed an outdated folder result](bugs/latest-prefix-misses-old-folder.md)
 - [`get --latest` missed a folder result of a middle version](bugs/latest-misses-folder-between-outputs.md)
@@ -318,6 +321,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A bad sector under a large input cut a sure run](bugs/bad-sector-cuts-large-input.md)
 - [A bad sector under a last copy blocked its task and a repeated put for good](bugs/bad-sector-blocks-rerun-and-put.md)
 - [A bare comma before `notes` cut a cell](bugs/comma-before-notes-cuts-cell.md)
+- [A blocked fetch left new frames unsaved](bugs/blocked-fetch-leaves-frames-unsaved.md)
 - [A bundle that root copied with its owner](bugs/bundle-copied-with-its-owner.md)
 - [A bundle turned off the vouch for a kind's installed files](bugs/bundle-skips-vouching.md)
 - [A bundle's files seem to lie on another device than its folders](bugs/bundle-files-on-another-device.md)
@@ -344,7 +348,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A convoy's seats stalled the majority of its team](bugs/convoy-seats-stall-the-majority.md)
 - [A copied program turned off the vouch for a kind's installed files](bugs/copied-program-skips-vouching.md)
 - [A copy into a folder above a readable one threw away every run](bugs/copy-beside-readable-stops-tasks.md)
+- [A copy of an input hid a listing of the working folder](bugs/copy-hides-listing.md)
 - [A copy that pauses](bugs/a-copy-that-pauses.md)
+- [A copy under an input's path was the input itself](bugs/mirrored-path-empties-input.md)
 - [A copy with a bad inode still counted as saved](bugs/bad-inode-still-counts-as-saved.md)
 - [A corrected clock ended the wait of a seal](bugs/reset-clock-seals-short.md)
 - [A corrected repeat does not follow a redo of its input (partly fixed)](bugs/revised-repeat-misses-redo.md)
@@ -451,6 +457,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A limit that the node inherited cut a run](bugs/inherited-limit-cuts-sure-run.md)
 - [A link in a followed folder ended the follower](bugs/follow-exits-2-after-storing.md)
 - [A link in an outbox made the node overwrite another file](bugs/outbox-draft-follows-link.md)
+- [A linked input counted toward the output limit](bugs/linked-input-counts-as-output.md)
 - [A list in an input hid unread data](bugs/wait-misses-unread-behind-list.md)
 - [A log that was cut short freed sound datasets](bugs/lost-log-frees-sound-items.md)
 - [A lone home that was only ever up briefly made no repeats](bugs/briefly-up-home-makes-no-repeats.md)
@@ -520,8 +527,11 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A power cut soon after a restore lost what the node had confirmed](bugs/power-cut-after-restore-loses-all.md)
 - [A power cut undid a restore over the old files](bugs/power-cut-after-restore-in-place.md)
 - [A program on a mount that hangs stops the whole node](bugs/hung-program-mount-stops-node.md)
+- [A program that joins paths can see the node's link](bugs/joining-program-sees-link.md)
 - [A program that lists a bundle's folder gets another order on each node](bugs/bundle-lists-differ-between-nodes.md)
 - [A program that prints loses its input's name by a cut at the first dot](bugs/printing-program-cut-at-dot.md)
+- [A program that removed its working folder hid a join](bugs/removed-tmpdir-hides-join.md)
+- [A program that walked its own folder `proc` got paths with dots](bugs/folder-named-proc-gets-dots.md)
 - [A put after a release that its node has not heard of](bugs/put-after-unheard-release.md)
 - [A put after a restore was deleted with an old standby](bugs/restored-standby-loses-new-put.md)
 - [A put bound a file that was open behind a FUSE share](bugs/put-binds-open-file-on-fuse-share.md)
@@ -539,6 +549,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A readable folder that was away for a moment gave a short result](bugs/readable-gap-cuts-accepted-run.md)
 - [A rebuilt lander gave its room away before its repair](bugs/rebuilt-lander-fills-before-repair.md)
 - [A redo brought back arguments that a revision had corrected](bugs/redo-undoes-revision.md)
+- [A redo hid why a repeat's task had failed](bugs/redo-hides-why-repeat-failed.md)
 - [A redo let a failed task of a repeat be accepted](bugs/redo-revives-failed-repeat.md)
 - [A redo of a plan that had not begun ran at once](bugs/redo-drops-start.md)
 - [A redo read a replaced result of an earlier redo](bugs/redo-reads-replaced-redo.md)
@@ -553,6 +564,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A release froze the landers beside standing plans](bugs/standing-plans-freeze-release.md)
 - [A release froze the landers once a standing plan had often been paused](bugs/paused-standing-plan-freezes-release.md)
 - [A release missed distant data that was saved only on rovers](bugs/release-misses-data-on-far-rovers.md)
+- [A release of finished sols killed a node at every start](bugs/release-of-finished-sols-fills-memory.md)
 - [A release with `?dry_run=true` deleted the data](bugs/unknown-parameter-still-releases.md)
 - [A released name was forgotten with the last lander's disk](bugs/known-last-lander-forgets-name.md)
 - [A repair freed a sound dataset whose file had a deleted pack's number](bugs/repair-frees-reused-file.md)
@@ -573,6 +585,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A restart hid a wipe, and a posted pin came too late](bugs/restart-after-wipe-drops-posted-pin.md)
 - [A restart let `retire` hit a node whose letter had just come](bugs/restart-lets-retire-hit-live-node.md)
 - [A restart let a revoked key in](bugs/restart-readmits-revoked-key.md)
+- [A restart put a running plan aside for one that had waited](bugs/restart-puts-running-plan-aside.md)
 - [A restart sent repeated puts again](bugs/restart-sends-repeated-put-again.md)
 - [A restarted follower filled its rover with old frames](bugs/restarted-follower-crowds-out-new-frames.md)
 - [A restore forgets a loss from before the upgrade, so a seal is short](bugs/restore-forgets-old-loss-seals-short.md)
@@ -617,6 +630,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A revision replaced an accepted result by a task that could not run](bugs/remade-input-strands-accepted-reader.md)
 - [A revision replaced an unchanged task that names a version, if another task read that input by its plain name](bugs/unchanged-file-replaces-named-reader.md)
 - [A revision swapped a version that a planner had named](bugs/revision-swaps-named-version.md)
+- [A revision that dropped every second task killed a node](bugs/revision-of-one-band-fills-memory.md)
 - [A revision that made a deleted input again also replaced that plan's accepted results of it, even by tasks that could not run](bugs/own-remade-input-strands-accepted.md)
 - [A root node called a kind ready whose folder its tasks could not read](bugs/closed-readable-folder-empties-run.md)
 - [A rotten large pack was sent for ever](bugs/rotten-large-pack-sent-for-ever.md)
@@ -634,6 +648,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A run that began as version 1 and ended as version 2 was accepted](bugs/run-outlives-its-vouch.md)
 - [A run that outlasts its lease is stopped, though its node is in contact](bugs/long-run-loses-its-lease.md)
 - [A scratch file named `output` emptied the result](bugs/scratch-named-output-empties-result.md)
+- [A scratch folder named `proc` hid a join](bugs/scratch-proc-hides-join.md)
 - [A script fails if it enters a scratch folder and names a draft after its output](bugs/scratch-after-cd-fails-task.md)
 - [A script that noted, listed and left its working folder lost its inputs](bugs/getcwd-then-cd-loses-inputs.md)
 - [A script's own `${output}` emptied the result](bugs/own-output-variable-empties-result.md)
@@ -647,6 +662,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A second `get` was blocked by the first one's file](bugs/second-get-blocked-by-own-file.md)
 - [A second copy waited after its receiver was full for a moment](bugs/second-copy-waits-after-a-full-moment.md)
 - [A second disk on one mount point hid the first](bugs/second-disk-hides-first.md)
+- [A second name beside an input counted as output](bugs/link-beside-input-counts-as-output.md)
 - [A second repeat of a put was deleted on an earlier release](bugs/second-repeat-lost-to-earlier-release.md)
 - [A second revision left another plan's task stuck](bugs/second-revision-strands-follower.md)
 - [A second run repeated an event](bugs/second-run-repeats-delivered-event.md)
@@ -656,6 +672,9 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A short gather passed for whole if it was released before its verdict](bugs/short-gather-released-before-its-verdict.md)
 - [A shutdown that signals every process deleted the checkpoint](bugs/shutdown-deletes-checkpoint.md)
 - [A shutdown while an output is being stored loses the run and its checkpoint](bugs/shutdown-at-end-loses-all-progress.md)
+- [A signal failed `chmod` and `utime` of a task's own files](bugs/signal-fails-held-chmod.md)
+- [A signal hid that a program moves its input](bugs/signal-hides-move-of-input.md)
+- [A signal left large inputs unsorted](bugs/signal-unsorts-inputs.md)
 - [A signal that ends a run's first held call fails a sound task](bugs/first-held-call-fails-task.md)
 - [A signal to a task's first process went unseen](bugs/signal-to-first-process-unseen.md)
 - [A simulated home announced a result whose bytes it lacked](bugs/home-announces-result-it-lacks.md)
@@ -678,6 +697,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A start after a power cut read every pack](bugs/power-cut-reads-whole-store.md)
 - [A start that was cut short hid a restored backup](bugs/cut-start-hides-restored-backup.md)
 - [A start took a refused file if the last one had been edited](bugs/refused-file-runs-after-unsigned.md)
+- [A start took time by the square of its plans](bugs/start-is-quadratic-in-plans.md)
 - [A start with read-only keys, and then a wipe, made a seal short](bugs/read-only-keys-seal-short.md)
 - [A store of 0.3.0 does not start the first time without a free inode](bugs/early-store-needs-free-inodes.md)
 - [A store that was bound from a readable disk was open to tasks](bugs/bound-store-open-to-tasks.md)
@@ -739,6 +759,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [A withdrawn redo left a right correction outdated](bugs/withdrawn-redo-outdates-correction.md)
 - [A word such as `/root/d` or `/dev/stderr` barred a kind on an ordinary user's node](bugs/pattern-word-bars-kind.md)
 - [A word that named a path in `/tmp` made that path read-only](bugs/tmp-word-empties-result.md)
+- [A worker's own heap limit failed its task](bugs/workers-own-heap-limit-fails-task.md)
 - [A write to a large input could fail unseen](bugs/full-disk-cuts-write-to-input.md)
 - [A write to the output after a change of folder can go unseen](bugs/write-after-cd-goes-unseen.md)
 - [A wrong wall clock sends datagrams while nobody listens](bugs/wrong-clock-misses-passes.md)
@@ -808,6 +829,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [cancelled-twin-plan-blocks-reader](bugs/cancelled-twin-plan-blocks-reader.md)
 - [cancelled-verify-shown-as-saved](bugs/cancelled-verify-shown-as-saved.md)
 - [Cancelling one output deleted the checkpoint of all](bugs/sibling-output-sweeps-checkpoint.md)
+- [Changing doubts hold up every read](bugs/doubts-hold-up-every-read.md)
 - [Checks flagged results of the last release](bugs/upgrade-check-flags-old-results.md)
 - [Checks worked back only seven sols](bugs/doubts-stop-at-seven-sols.md)
 - [CI failed by chance, since some open bugs did not always show](bugs/open-bugs-show-by-chance.md)
@@ -889,6 +911,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [In a large fleet, a wiped keeper never heard what it had kept](bugs/large-fleet-wipe-never-repaired.md)
 - [Inputs that nobody had kept urgent ones from being asked for](bugs/absent-inputs-crowd-out-present-ones.md)
 - [inputs-only-on-slotless-nodes](bugs/inputs-only-on-slotless-nodes.md)
+- [Jammed rovers resend saved frames for ever](bugs/jammed-rovers-resend-for-ever.md)
 - [Java with its own error file met the bound on its heap unseen](bugs/own-error-file-hides-heap-cap.md)
 - [Joining a fork undid the cancel of another plan's task](bugs/joined-fork-undoes-readers-cancel.md)
 - [K10: one file became two plans](bugs/k10-one-file-two-plans.md)
@@ -952,6 +975,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [no-inodes-cuts-accepted-output](bugs/no-inodes-cuts-accepted-output.md)
 - [no-inodes-stops-node](bugs/no-inodes-stops-node.md)
 - [no-inotify-watch-stops-tasks](bugs/no-inotify-watch-stops-tasks.md)
+- [Node.js with its permission model did not start](bugs/heap-hook-stops-node-permissions.md)
 - [Nodes that know of a mismatch accept a run that was decided without it](bugs/known-mismatch-accepted-on-one-run.md)
 - [Nodes that restart within a few round trips](bugs/restarts-and-letters.md)
 - [Numbers in a plan reached the program with other digits](bugs/numbers-in-args-are-changed.md)
@@ -964,6 +988,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [old-seals-freeze-fleet-at-submit](bugs/old-seals-freeze-fleet-at-submit.md)
 - [old-short-gather-served-after-upgrade](bugs/old-short-gather-served-after-upgrade.md)
 - [On ARM the sandbox killed a 32-bit step](bugs/arm-kills-32-bit-step.md)
+- [On tmpfs, a program that walked its working folder got paths with dots](bugs/walk-on-tmpfs-gets-dots.md)
 - [on-request-runs-never-compared](bugs/on-request-runs-never-compared.md)
 - [One `get` after another waits four minutes](bugs/gets-in-turn-wait.md)
 - [One bad bit stopped a node for good](bugs/one-bad-bit-stops-node.md)
@@ -971,6 +996,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One bit in the schema erased every dataset](bugs/schema-bit-erases-all-data.md)
 - [One failed `stat` had a node set its own spare store aside](bugs/failed-stat-sets-spare-store-aside.md)
 - [One failed read at a start cut the log, and lost a confirmed cancel](bugs/one-read-error-cuts-log.md)
+- [One failed task made a redo stall every witness](bugs/redo-of-failed-repeat-stalls-nodes.md)
 - [One failed write dropped all vouches](bugs/failed-write-drops-vouches.md)
 - [One faulty checker gets a steady kind said to vary](bugs/one-checker-names-a-steady-kind.md)
 - [One file on two sides of a new version was accepted twice](bugs/one-file-two-versions-two-plans.md)
@@ -978,6 +1004,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [One lost disk turned an accepted task into a disputed one](bugs/accepted-then-disputed.md)
 - [One name that the disk refused stopped `get --plan`](bugs/long-name-stops-get-plan.md)
 - [One node's cut outputs failed a task that others could run](bugs/one-node-uses-up-all-runs.md)
+- [One read of the feed killed a node](bugs/feed-wakes-every-plan.md)
 - [One repeat was made twice, and both were accepted](bugs/repeat-made-twice.md)
 - [One side of a clash was deleted under a pin](bugs/pinned-side-of-clash-deleted.md)
 - [One small put beside a cut transfer deleted all released data](bugs/cut-transfer-makes-put-delete-all.md)
@@ -1067,6 +1094,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Restarts stopped data from draining](bugs/restarts-stop-data-draining.md)
 - [Results in doubt were counted late, and read like sound ones](bugs/doubts-counted-late.md)
 - [Results took a rover's two days of room](bugs/results-take-rovers-two-days.md)
+- [Retiring a witness made the outlook hopeful](bugs/retire-makes-outlook-hopeful.md)
 - [retried-output-mixes-two-runs](bugs/retried-output-mixes-two-runs.md)
 - [retried-verify-never-finishes](bugs/retried-verify-never-finishes.md)
 - [retry-after-a-release](bugs/retry-after-a-release.md)
@@ -1160,6 +1188,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The limits of the manual](bugs/limits-of-the-manual.md)
 - [The metrics forgot late tasks](bugs/metrics-forget-late-tasks.md)
 - [The node's bound on a heap ended one step of a task unseen](bugs/heap-cap-cuts-accepted-output.md)
+- [The node's link got into a result](bugs/link-gets-into-result.md)
 - [The only node that could run a task never made a third run](bugs/only-able-node-never-runs-again.md)
 - [The outlook gave up on work that others were about to claim](bugs/outlook-gives-up-on-lost-rover.md)
 - [The outlook ignored second runs](bugs/outlook-ignores-second-runs.md)
@@ -1174,6 +1203,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The scrub of a node that restarted often never reached its later packs](bugs/scrub-never-reaches-later-packs.md)
 - [The second copy of a lander's data stayed on a rover](bugs/lander-data-never-leaves-rover.md)
 - [The small files of a large input lay in memory, uncounted](bugs/small-files-of-input-escape-memory.md)
+- [The status of plans that read each other killed a node](bugs/status-of-plans-that-read-each-other-kills-node.md)
 - [The status of two plans that read from each other takes a gigabyte](bugs/status-of-interleaved-plans-fills-memory.md)
 - [The store of a trial fleet joined the real one](bugs/old-fleets-store-joins-new-fleet.md)
 - [The swarm missed a takeover](bugs/takeover-unseen-after-a-power-cut.md)
@@ -1182,6 +1212,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [The test of a failed sync counted on the page cache](bugs/failed-sync-test-loses-its-cache.md)
 - [The tests of bad inodes failed beside other fleets](bugs/bad-inode-tests-fail-by-chance.md)
 - [The top bar spoke for a node that had not answered (W9)](bugs/w9-stale-top-bar.md)
+- [The traced try missed a join to `$TMPDIR`](bugs/trace-misses-join-to-tmpdir.md)
 - [The tracer cut a sure run](bugs/tracer-cuts-sure-run.md)
 - [The tracer cut both runs of a correct script](bugs/tracer-cuts-accepted-output.md)
 - [The try after a failure was not watched, so a refused write went unseen](bugs/retry-after-failure-is-unwatched.md)

@@ -23,10 +23,16 @@ The swarm now has [ballast](../decisions/ballast-in-the-swarm.md), and the recor
 | Testers | Code | Finds | Caused by these fixes |
 | --- | --- | --- | --- |
 | Three: the limits, the core with its record, and clients and operators' tools | b518101f | 26, of which one lost confirmed data | |
-| Four, on the fixes | da26f7e0 to 9e747a2a | 26 | 19 |
-| One, on the runner's second fixes | 2fa5f8ea | TBD |
+| Four, on the fixes | da26f7e0 to 919a4506 | 26 | 19 |
+| One, on the runner's second fixes | 2fa5f8ea | 5 | 5 |
 
-TBD2
+Of these 57, five are open: [a link that a joining program sees](../bugs/joining-program-sees-link.md), [a merge through hard links](../bugs/get-force-merges-linked-result.md), [slow reads beside doubts](../bugs/doubts-hold-up-every-read.md),
+[a late input after a restart](../bugs/restart-forgets-late-input.md) and [jammed rovers](../bugs/jammed-rovers-resend-for-ever.md). About ten more leave a rest, which the known issues list. That finished plans took no room [was undone](../decisions/the-memory-of-plans.md).
+
+**The runner's new paths are the weakest fix.** They end two common ways of having wrong bytes accepted, but testers then showed 15 regressions in the runner. Three rarer ways remain that 0.7.0 did not have:
+a joining program that sees `proc`, one that makes and removes a `proc` in memory, and a script that hides the errors of Node's permission model. Without namespaces, a task with many signals can again change others' modes.
+
+No tester has tried the fixes of the four testers' finds, but for the runner's, nor the fixes of the last tester's. The runner's tester had 25 minutes, and the others about 30.
 
 Of eleven records of clients on b518101f, ten were clean, and one had the documented wait for a sweep. Four on da26f7e0 were clean. Two with tight disks raised `sweeps_end`, as on b518101f, which was not traced.
 
@@ -34,7 +40,7 @@ Of eleven records of clients on b518101f, ten were clean, and one had the docume
 
 These are **simulated**, one run each, on `corvid gen --sols 1 --seed 515`, of 200,010 tasks. All audits were clean.
 
-| On time | b518101f | 9e747a2a |
+| On time | b518101f | 919a4506 |
 | --- | --- | --- |
 | `reference` | 196,099 | 196,099 |
 | `thin` | 195,403 | 195,389 |
@@ -61,7 +67,7 @@ These are **simulated**, one run each, on `corvid gen --sols 1 --seed 515`, of 2
 | The swarm's probe waits four hours for nodes to learn their links | New, and set after it first failed |
 | Scripts tell nodes apart by their mounts, since `$PWD` is now the same on all. A copy of an older script that uses it tests nothing | The same |
 
-A second reader [restored four tests](checks-changed-for-0.8.0.md), and judged [the checks that 0.7.0 had eased](checks-since-0.6.0.md): three are strict again, and seven are not. It read up to 4b51b030. Its own changes, and later ones, had no second reader.
+A second reader [restored four tests](checks-changed-for-0.8.0.md), and judged [the checks that 0.7.0 had eased](checks-since-0.6.0.md): three are strict again, and seven are not. It read up to 4b51b030. Its own changes, and later ones, had no second reader: `a_finished_plan_makes_room_at_once` became its opposite, and `with_many_finished_tables` submits from six nodes.
 The rule that a witness backs only failure or only success across a repeat's rounds only withholds votes, and **has no model check**, since the model has one task.
 About twenty new tests were not seen to fail, most of them for memory, where only the scripts showed the bugs. Some open bugs [have no test](../bugs/open-without-a-test.md).
 

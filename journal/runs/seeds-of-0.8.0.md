@@ -114,9 +114,12 @@ A release build of f31157e7 played 100 seeds each from 1000160000, 2045160000, 2
 | 3045160040 | Wrong bytes are accepted | [Known, and open](../bugs/sole-host-with-a-stuck-bit.md) |
 | 2345160088 | The same | Only rover-4 may run those tasks, and its bit is stuck. So it looks like the same, but was not traced |
 | 3045160099 | Released data is on a rover | Not traced. It looks like [the known bug](../bugs/seeds-that-still-fail.md#rescued-data-stays-beside-a-full-relay) |
-| 3002160099 | Two nodes lack a plan's term after a calm | Not traced, and it has no test. It passes on 9e747a2a, which may be only a shift |
+| 3002160099 | Two nodes lack a plan's term after a calm | Not traced, and it has no test. It passes on 919a4506, which may be only a shift |
 
-Of 60 seeds [with ballast](../decisions/ballast-in-the-swarm.md) from 2008000000, three failed, and their causes are fixed. Thirty from 2008000100 pass on 9e747a2a.
+Of 60 seeds [with ballast](../decisions/ballast-in-the-swarm.md) from 2008000000, three failed, and their causes are fixed. Thirty from 2008000100 passed once the ballast's tasks asked for their inputs.
+
+After most fixes, 40 seeds each from 2045170000 and 2538170000 passed. Those from 2348170000 and 3048170000 had not ended when this was written, and had shown two faults of the new checks, which are mended:
+a power cut swallowed the probe in 2348170033, and 3048170017 had only relays to flood.
 
 ## The seeds that gave a verdict
 
