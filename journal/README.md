@@ -1011,6 +1011,7 @@ Each page has what was seen, and its cause. [The known issues](../docs/known-iss
 - [Open faults that have no test](bugs/open-without-a-test.md)
 - [Orders for a standing plan missed added tasks, and started replaced ones](bugs/standing-orders-miss-revision.md)
 - [Other files in the spare folder stopped a node](bugs/foreign-spare-folder-stops-node.md)
+- [Other processes' mounts spoil the search for joins](bugs/mounts-spoil-the-search-for-joins.md)
 - [outer-seal-hides-short-seal](bugs/outer-seal-hides-short-seal.md)
 - [Output that was written to its base name after a change of folder was lost unseen](bugs/base-name-after-cd-accepted-short.md)
 - [own-ctime-thrown-away](bugs/own-ctime-thrown-away.md)

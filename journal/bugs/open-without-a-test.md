@@ -13,6 +13,7 @@ Testers that are models saw these, as what the fixes leave over. [The known issu
 - **Swarm seeds 1000061196 and 1000061626** [fail, and were not traced](../runs/targets-of-0.7.0.md#5000-new-seeds).
 - **Only read:** [rot in a checkpoint before a power cut](checkpoint-keeps-rot.md). No fix was tried.
 - **What the fixes of 0.8.0 leave:** [a mapping on overlayfs](put-binds-open-file-on-fuse-share.md) and [a pattern that names a folder](slash-word-opens-all-files.md). Each fix's page has its smaller remainders too.
+- **[Mounts that spoil the search for joins.](mounts-spoil-the-search-for-joins.md)**
 - **At the limits:** a seal that skips every second task of ten million aborted a rover of 1 GB. Four gathers of 200,000 inputs had not started after four minutes, while their rover fetched drained inputs again, which may never end.
   Four unfinished sols of CSV rows fill the limit for plans. By reading, a full keeper that lacks over 5,000 plans of 0.7.0 could delete a released input of one, since those were never announced as holds.
 

@@ -32,6 +32,8 @@ Of these 57, five are open: [a link that a joining program sees](../bugs/joining
 **The runner's new paths are the weakest fix.** They end two common ways of having wrong bytes accepted, but testers then showed 15 regressions in the runner. Three rarer ways remain that 0.7.0 did not have:
 a joining program that sees `proc`, one that makes and removes a `proc` in memory, and a script that hides the errors of Node's permission model. Without namespaces, a task with many signals can again change others' modes.
 
+The last full run of the tests showed [one more way](../bugs/mounts-spoil-the-search-for-joins.md), which is now far rarer and not ruled out.
+
 No tester has tried the fixes of the four testers' finds, but for the runner's, nor the fixes of the last tester's. The runner's tester had 25 minutes, and the others about 30.
 
 Of eleven records of clients on b518101f, ten were clean, and one had the documented wait for a sweep. Four on da26f7e0 were clean. Two with tight disks raised `sweeps_end`, as on b518101f, which was not traced.
@@ -47,7 +49,9 @@ These are **simulated**, one run each, on `corvid gen --sols 1 --seed 515`, of 2
 | `tactical` | 141,550 | 141,660 |
 
 - On 20 rovers, the changes to claims cost the worst regime 0.15 points, and `tactical` repeats 11% more work. The passage cost a short year 0.13 points.
-- A tiny task makes 202 system calls, up from 190. A program that prints its inputs' paths gives other bytes than under 0.7.0.
+- **Tiny tasks have lost some of their gain.** On a quiet machine of 32 cores, in turn, 0.7.0 ran 2,910, 2,493 and 2,495 a second, and 29cfd100 ran 3,463, 3,411 and 3,306. That is 1.37 times, where it had been 1.5.
+  Each makes more system calls than before, but the cause was not traced. The method is `bench/tiny_tasks.py --cases plain`.
+- A program that prints its inputs' paths gives other bytes than under 0.7.0.
 - Plans have new [limits](../../docs/formats.md#limits): on the memory of all together, on the runs that an order leaves, and on the values in one block.
 - A task that cannot finish between its node's crashes can keep `wait` open for about two weeks.
 - Disk format 1.9 and wire 9, which are not released, gained the sieve, a plan's gist, a repeat's first vote and a record for waiting plans.

@@ -118,8 +118,9 @@ A release build of f31157e7 played 100 seeds each from 1000160000, 2045160000, 2
 
 Of 60 seeds [with ballast](../decisions/ballast-in-the-swarm.md) from 2008000000, three failed, and their causes are fixed. Thirty from 2008000100 passed once the ballast's tasks asked for their inputs.
 
-After most fixes, 40 seeds each from 2045170000 and 2538170000 passed. Those from 2348170000 and 3048170000 had not ended when this was written, and had shown two faults of the new checks, which are mended:
+After most fixes, 40 seeds each from 2045170000 and 2538170000 passed. Of 40 each from 2348170000 and 3048170000, four failed. Two were faults of the new checks, which are mended:
 a power cut swallowed the probe in 2348170033, and 3048170017 had only relays to flood.
+The others were not traced, and have no test. In 2348170039 wrong bytes are accepted from a sole host with a stuck bit, which looks like the known bug. In 2348170019 a result whose runs disagree is not delivered.
 
 ## The seeds that gave a verdict
 

@@ -175,6 +175,8 @@ impl<'a> Witness<'a> {
             true => match cached(TWO_PARTS.as_ref()) {
                 Some(true) => Some(judge_folders(self.seen)),
                 Some(false) => Some(Joins::ByClimbing),
+                // Others' mounts can spoil every question, and a listing leaves no failed lookup.
+                None if has_second_part() => Some(judge_folders(self.seen)),
                 None => Some(Joins::Clashing),
             },
             false => (self.seen == Joins::Unseen).then_some(Joins::Suspected),
@@ -226,6 +228,11 @@ impl<'a> Witness<'a> {
     pub fn doubt(&self) -> Option<Doubt> {
         self.is_blind.then_some(Doubt::Lookups)
     }
+}
+
+fn has_second_part() -> bool {
+    let first = Path::new(FIRST_PART);
+    folder::names_in(first).any(|name| first.join(name) == Path::new(TWO_PARTS))
 }
 
 /// The task has made folders of a given path. If it has a file there for an input, it copies and does not join.

@@ -15,8 +15,8 @@ use rustix::io::Errno;
 
 /// A long run would otherwise outlast the cache.
 const RENEWAL: Duration = Duration::from_secs(10);
-/// A change of mounts anywhere on the machine can spoil one question.
-const ASKINGS: usize = 3;
+/// A change of mounts anywhere on the machine can spoil a question, and such changes come in bursts.
+const ASKINGS: usize = 32;
 
 /// Whether the file is there, if the cache knows.
 pub fn cached(path: &Path) -> Option<bool> {
